@@ -33,7 +33,7 @@ class Held(NamedTuple):
 
 def held_by(record: DrillRecord, event: Exchange) -> Held:
     meter = record.meter
-    last_s, hall = float(meter.t_s[-1]), event.sent.hall
+    last_s, hall = float(meter.t_s[-1]), event.sent.part
     lived = meter.between(event.sent.t_s, event.end_s)
     baseline_w = event.answer.baseline_mw * 1e6
     depth_w = baseline_w - float(lived.power_w(hall).min(initial=baseline_w))
@@ -74,7 +74,7 @@ def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tu
     """Shortly before power last passed half way down or a server went off, or from its start."""
     sent_s = event.sent.t_s
     before_due = record.meter.between(sent_s, min(event.end_s, event.due_s))
-    high = np.flatnonzero(before_due.power_w(event.sent.hall) >= half_w)
+    high = np.flatnonzero(before_due.power_w(event.sent.part) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
     earliest_s = min(event.sent.start_s, _first_off_s(record, event, half_way_s) - _DESCENT_S)
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
@@ -88,7 +88,7 @@ def _first_off_s(record: DrillRecord, event: Exchange, half_way_s: float) -> flo
     those that leave this hall's power no lower.
     """
     t_s, off = _switched_off(record, event)
-    since, hall = record.meter.between(event.sent.t_s, inf), event.sent.hall
+    since, hall = record.meter.between(event.sent.t_s, inf), event.sent.part
     signs = off & (np.diff(since.column("off_servers"), prepend=inf) > 0)
     lasting = t_s > t_s[~off & (t_s <= half_way_s)].max(initial=-inf)
     lowers = np.diff(since.power_w(hall), prepend=-inf) < 0

@@ -15,10 +15,16 @@ _SPAN_S = 1 + 1e-9
 """One second, however its ends were rounded."""
 
 
-def steepest_rise(record: DrillRecord, terms: CheckTerms) -> tuple[float, float]:
-    """The rise in MW, less the boots of servers that get power back, and when it topped out."""
+def steepest_rise(
+    record: DrillRecord, terms: CheckTerms, site: int | None = None
+) -> tuple[float, float]:
+    """The rise in MW, less the boots of servers that get power back, and when it topped out.
+
+    With `site`, it is that of one site of a fleet.
+    """
+    boot_w = terms.boot_w if site is None else terms.sites[site].boot_w
     t_s = record.meter.t_s
-    rise_w = _rises_w(t_s, record.meter.power_w())
+    rise_w = _rises_w(t_s, record.meter.power_w(site))
     for server in {gap.server for gap in terms.gaps}:
         excused_w = np.zeros_like(rise_w)
         for gap in (gap for gap in terms.gaps if gap.server == server):
@@ -26,9 +32,9 @@ def steepest_rise(record: DrillRecord, terms: CheckTerms) -> tuple[float, float]
             excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
         rise_w -= excused_w
     for fault in record.lines(FaultLine):
-        if fault.kind == "crash" and fault.phase == "end":
+        if fault.kind == "crash" and fault.phase == "end" and site in (None, fault.site):
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
-            rise_w[booting] -= terms.boot_w * len(fault.names)
+            rise_w[booting] -= boot_w * len(fault.names)
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
 
@@ -44,10 +50,14 @@ def _rises_w(t_s: Floats, power_w: Floats) -> Floats:
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
-    rise_mw, at_s = steepest_rise(record, terms)
-    if rise_mw > terms.ramp_mw_per_s:
-        yield Finding(
-            "ramp",
-            f"power rose by {rise_mw:.4g} MW in the second before {at_s:.2f} s, "
-            f"and the limit is {terms.ramp_mw_per_s:g} MW",
-        )
+    limits_mw: dict[int | None, float] = {None: terms.ramp_mw_per_s}
+    limits_mw |= {site: each.ramp_mw_per_s for site, each in enumerate(terms.sites)}
+    for site, limit_mw in limits_mw.items():
+        rise_mw, at_s = steepest_rise(record, terms, site)
+        if rise_mw > limit_mw:
+            where = "" if site is None else f" at site {site}"
+            yield Finding(
+                "ramp",
+                f"power{where} rose by {rise_mw:.4g} MW in the second before {at_s:.2f} s, "
+                f"and the limit is {limit_mw:g} MW",
+            )

@@ -8,7 +8,9 @@ from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, StatusRead
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
-    known_s = _first_known_s(record)
+    # A fleet's status need not show the events that went to one site's own controllers.
+    local = {sent.id for sent in record.lines(EventSent) if sent.site is not None}
+    known_s = {name: t_s for name, t_s in _first_known_s(record).items() if name not in local}
     possible_s = {sent.id: sent.t_s for sent in record.lines(EventSent)}
     possible_s |= {line.id: inf for line in record.lines(EventAnswer) if line.result == "refused"}
     for read in record.lines(StatusRead):

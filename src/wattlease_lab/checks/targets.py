@@ -17,17 +17,17 @@ def window(meter: MeterTrace, event: Exchange) -> MeterTrace:
 def time_to_target_s(meter: MeterTrace, event: Exchange) -> float | None:
     """None if power was still over the limit as the window ended."""
     lived = meter.between(event.sent.start_s, event.end_s)
-    over = lived.power_w(event.sent.hall) > event.owed_mw * 1e6 * ALLOWED_FACTOR
+    over = lived.power_w(event.sent.part) > event.owed_mw * 1e6 * ALLOWED_FACTOR
     stayed_s = lived.t_s[lived.t_s > lived.t_s[over].max(initial=-inf)]
     return float(stayed_s[0]) - event.sent.start_s if len(stayed_s) else None
 
 
 def mean_mw(meter: MeterTrace, event: Exchange) -> float:
-    return float(window(meter, event).power_w(event.sent.hall).mean()) / 1e6
+    return float(window(meter, event).power_w(event.sent.part).mean()) / 1e6
 
 
 def peak_mw(meter: MeterTrace, event: Exchange) -> float:
-    return float(window(meter, event).power_w(event.sent.hall).max()) / 1e6
+    return float(window(meter, event).power_w(event.sent.part).max()) / 1e6
 
 
 def delivery(meter: MeterTrace, event: Exchange) -> float | None:

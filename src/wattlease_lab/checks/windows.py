@@ -5,6 +5,8 @@ from math import inf
 
 from wattlease_lab.record import EventAnswer, EventCancelSent, EventSent, Line
 
+BASELINE_S = 10.0
+
 
 @dataclass(frozen=True)
 class Exchange:
@@ -37,7 +39,7 @@ class Exchange:
         return self.target_mw - self.answer.fallen_mw
 
     def shares_scope(self, hall: int | None) -> bool:
-        return hall is None or self.sent.hall in (None, hall)
+        return hall is None or self.sent.part in (None, hall)
 
 
 def exchanges(history: list[Line]) -> list[Exchange]:

@@ -10,6 +10,7 @@ from wattlease.cli.terminal import Exit, Format, fail, show
 
 if TYPE_CHECKING:
     from wattlease_lab.backends.local.run import Result
+    from wattlease_lab.scenario.fleets import FleetScenario
     from wattlease_lab.scenario.schema import Scenario
 
 MOST_AGENTS_PER_PROCESS = 10_000
@@ -66,12 +67,27 @@ def _draw(seed: int, out: Path) -> Path:
 
 
 def read_scenario(path: Path) -> "Scenario":
-    from wattlease_lab.scenario.schema import ScenarioError, load
+    """For a command that runs a single site."""
+    from wattlease_lab.scenario.schema import Scenario
+
+    if not isinstance(scenario := read_site_or_fleet(path), Scenario):
+        fail(f"{path}: this is a fleet, with [[sites]], and a single site is needed here")
+    return scenario
+
+
+def read_site_or_fleet(path: Path) -> "Scenario | FleetScenario":
+    from wattlease_lab.driver.pipe import ClusterError
+    from wattlease_lab.driver.support import require_supported
+    from wattlease_lab.scenario.fleets import load_site_or_fleet
+    from wattlease_lab.scenario.schema import ScenarioError
 
     try:
-        return load(path)
+        require_supported(scenario := load_site_or_fleet(path))
     except ScenarioError as error:
         fail(str(error))
+    except ClusterError as error:
+        fail(str(error), Exit.FAILED)
+    return scenario
 
 
 def run_locally(work: Coroutine[None, None, Value]) -> Value:

@@ -37,7 +37,10 @@ class Injector:
             leader = await view.leader()
         draws_w = await view.draws_w() if fault.pick == "hottest" else []
         rng, faulty = view.rng(number), view.under_fault()
-        return victims.choose(fault, view.site, rng, faulty=faulty, leader=leader, draws_w=draws_w)
+        spared = view.spread_servers() if fault.kind == "crash" else ()
+        return victims.choose(
+            fault, view.site, rng, faulty=faulty, leader=leader, draws_w=draws_w, spared=spared
+        )
 
     async def hit(self, fault: ScenarioFault, names: list[str]) -> None:
         """Return once the fault has begun. It ends by itself when its time is up."""
@@ -67,7 +70,7 @@ class Injector:
         self, fault: ScenarioFault, names: list[str], phase: Literal["begin", "end"]
     ) -> float:
         now_s = self._history.now_s()
-        self._history.write(FaultLine(now_s, fault.kind, fault.target, names, phase))
+        self._history.write(FaultLine(now_s, fault.kind, fault.target, names, phase, fault.site))
         return now_s
 
     async def _sound_leader(self) -> str | None:

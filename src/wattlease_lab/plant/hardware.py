@@ -19,6 +19,18 @@ FIRST_CHECKPOINT = 1
 """The number of the checkpoint that a job already running has."""
 
 
+class SpreadPart(Struct, frozen=True):
+    """A spread job is registered in parts, and the plant runs them as one program."""
+
+    id: str
+    number: int
+    """The id and number of the whole job, which are those of its first part."""
+    servers: int
+    """Of the whole job."""
+    first_rank: int
+    """Which of the whole job's ranks is this part's rank 0."""
+
+
 class Running(Struct, frozen=True):
     """A job that runs from the beginning."""
 
@@ -29,6 +41,7 @@ class Running(Struct, frozen=True):
     servers: tuple[int, ...]
     progress_s: float
     pattern: Pattern | None = None
+    spread: SpreadPart | None = None
 
 
 class Program(Struct, frozen=True):

@@ -4,9 +4,10 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease_lab.plant.board import SimLaunch
-from wattlease_lab.plant.hardware import FIRST_CHECKPOINT, Hardware, Program
+from wattlease_lab.plant.hardware import FIRST_CHECKPOINT, Hardware, Program, SpreadPart
 from wattlease_lab.plant.physics import Columns, Flags, Reals
 from wattlease_lab.plant.record import Line, Why
 from wattlease_lab.plant.stalls import Edges, Stalls
@@ -33,6 +34,13 @@ class SimInstance:
     why: Why | None = None
     to_safe_point_s: float = 0.0
     """How long it must still run to reach its next safe point; 0 or less while it is at one."""
+
+
+def _as_rank_of_whole(launch: SimLaunch, part: SpreadPart) -> SimLaunch:
+    rank = part.first_rank + launch.rank
+    return replace(
+        launch, job=part.number, job_id=part.id, token=part.number, rank=rank, servers=part.servers
+    )
 
 
 class SimInstances:
@@ -64,6 +72,8 @@ class SimInstances:
         """By row: those whose safe points are some time apart."""
         self.newest: dict[int, tuple[int, int]] = {}
         """By unfinished job: its newest acknowledged checkpoint, and how many ranks it has."""
+        self.spread_parts: dict[int, SpreadPart] = {}
+        """By the job number under which each part is registered."""
         self.lines: list[Line] = []
 
     def on(self, column: int) -> SimInstance | None:
@@ -73,6 +83,8 @@ class SimInstances:
         return self._programs.get(launch.workload) or Program()
 
     def join(self, column: int, launch: SimLaunch, progress_s: float, at: float) -> None:
+        if part := self.spread_parts.get(launch.job):
+            launch = _as_rank_of_whole(launch, part)
         siblings = self._live.setdefault((launch.job, launch.token), [])
         # A rank launched twice under one token is a second instance, and must show as one.
         instance = next((other for other in siblings if launch.rank not in other.ranks), None)
@@ -107,8 +119,16 @@ class SimInstances:
             return
         launch, row = instance.launch, instance.row
         self._end_s[row] = launch.end_s + self._warm_up_s.get(launch.job, 0.0)
-        progress_s, value = float(self.progress_s[row]), float(self._value[row])
-        fields = {"progress_s": progress_s, "pausable": launch.pausable, "value": value}
+        self._write_start(instance, float(self.progress_s[row]), at)
+
+    def _write_start(self, instance: SimInstance, progress_s: float, at: float) -> None:
+        launch = instance.launch
+        fields = {
+            "progress_s": progress_s,
+            "pausable": launch.pausable,
+            "spread": launch.job in self.spread_parts,
+            "value": float(launch.weight * launch.servers),
+        }
         self._write("instance_start", instance, at, fields)
 
     def seed_checkpoint(self, job: int, ranks: int) -> None:
@@ -118,11 +138,7 @@ class SimInstances:
         """Time 0. A job's work left counts from here, so none can finish during the warm-up."""
         self._began_at = now
         for instance, fields in self._early_timeouts:
-            launch = instance.launch
-            began = {"pausable": launch.pausable, "value": launch.weight * launch.servers}
-            self._write(
-                "instance_start", instance, now, {"progress_s": fields["progress_s"]} | began
-            )
+            self._write_start(instance, fields["progress_s"], now)
             self._write("instance_stop", instance, now, fields)
         for row, instance in self._by_row.items():
             launch = instance.launch
@@ -134,6 +150,8 @@ class SimInstances:
         if instance is None:
             return
         row, launch = instance.row, instance.launch
+        if launch.job in self.spread_parts and instance.why is None and why != "timeout":
+            self._write("spread_rank_lost", instance, at, {"server": self._names[column]})
         instance.columns.remove(column)
         if instance.why is None or why == "crashed":
             instance.why = why

@@ -20,6 +20,7 @@ def read_tables(path: Path, extenders: tuple[Path, ...] = ()) -> Tables:
         if any(path.samefile(each) for each in extenders):
             raise ScenarioError("the files extend each other in a cycle")
         tables = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        _anchor_sites(tables, path.resolve().parent)
         if (base := tables.pop("extends", None)) is None:
             return tables
         if not isinstance(base, str) or not base:
@@ -34,6 +35,14 @@ def read_tables(path: Path, extenders: tuple[Path, ...] = ()) -> Tables:
         raise ScenarioError(f"{path}: this is not UTF-8, as TOML must be") from error
     except ValueError as error:
         raise ScenarioError(f"{path}: {error}") from error
+
+
+def _anchor_sites(tables: Tables, folder: Path) -> None:
+    """A site's file is relative to the file that names it, whichever file extends that one."""
+    entries = tables.get("sites")
+    for entry in entries if isinstance(entries, list) else ():
+        if isinstance(entry, dict) and isinstance(name := entry.get("scenario"), str) and name:
+            entry["scenario"] = str(folder / name)
 
 
 def merge(base: Tables, own: Tables) -> Tables:

@@ -57,21 +57,6 @@ def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
     return replace(scenario, site=layout)
 
 
-def busy_mw(scenario: Scenario) -> float:
-    """About what the site draws at the start."""
-    idle_w = {kind.name: kind.idle_w for kind in scenario.server_types}
-    extra_w = {
-        each.name: (each.true_busy_w or each.busy_w) - idle_w[each.server_type]
-        for each in scenario.workloads
-    }
-    running_w = sum(
-        extra_w[job.workload] * job.nodes * job.count
-        for job in scenario.jobs
-        if job.arrive_s is None
-    )
-    return (running_w + sum(kind.idle_w * kind.count for kind in scenario.server_types)) / 1e6
-
-
 def draw_ramp_mw_per_s(rng: Random, scenario: Scenario) -> float:
     """At least room for every job to swing up at once while one server starts.
 

@@ -18,8 +18,9 @@ from wattlease_lab.backends.simulated.plan import (
     SimPlan,
     SiteMeterPlan,
 )
-from wattlease_lab.backends.simulated.sites import busy_mw, draw_ramp_mw_per_s
+from wattlease_lab.backends.simulated.sites import draw_ramp_mw_per_s
 from wattlease_lab.scenario import troubles
+from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import (
     JobGroup,
     JobProfile,

@@ -9,7 +9,8 @@ from tests.lab.backends.simulated.planted import BUGS
 from wattlease_lab.backends.simulated.draw import draw_plan
 from wattlease_lab.backends.simulated.plan import Order, SimFault, SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.backends.simulated.sites import busy_mw, draw_site
+from wattlease_lab.backends.simulated.sites import draw_site
+from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioFault
 
 SEEDS = range(1, 21)

@@ -1,0 +1,95 @@
+"""How far the site's 10 s mean moves within a minute, up or down."""
+
+from collections.abc import Iterator
+from math import ceil, floor
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease_lab.checks.findings import CheckTerms, Finding, MinuteRampTerms
+from wattlease_lab.checks.means import means_before
+from wattlease_lab.checks.outages import controllers_lost
+from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.record import DrillRecord, MeterTrace
+
+MINUTE_S = 60
+MEAN_S = 10.0
+SUDDEN_S = 15
+"""A change within this time counts double, so that a minute's allowance is not spent at once."""
+STEEP_SHARE = 0.7
+"""An event is steep if it needs more than this share of what the limit allows by its deadline."""
+LEADERLESS_WAIT_S = 10.0
+LEADERLESS_PACE = 0.5
+"""Of the limit. A site with no controllers falls at least this fast, after that wait."""
+
+
+class MinuteChange(NamedTuple):
+    counted_mw: float
+    """After the allowance for steep events, or the doubling."""
+    from_s: float
+    to_s: float
+
+
+def largest_change(record: DrillRecord, mw_per_min: float) -> MinuteChange:
+    """Between the 10 s means that end at two whole seconds, at most a minute apart."""
+    t_s = record.meter.t_s
+    ends_s = np.arange(floor(max(t_s[0], -MEAN_S)) + MEAN_S, floor(t_s[-1]) + 1)
+    means_mw = means_before(t_s, record.meter.power_w() / 1e6, ends_s, MEAN_S)
+    steep, largest = list(_steep_events(record, mw_per_min)), MinuteChange(0.0, 0.0, 0.0)
+    for apart_s in range(1, min(MINUTE_S + 1, len(ends_s))):
+        from_s, to_s = ends_s[:-apart_s], ends_s[apart_s:]
+        rise_mw = np.nan_to_num(means_mw[apart_s:] - means_mw[:-apart_s])
+        allowed_fall_mw = np.zeros_like(rise_mw)
+        for sent_s, settled_s, drop_mw in steep:
+            allowed_fall_mw += drop_mw * ((from_s <= settled_s) & (sent_s <= to_s))
+        counted_mw = np.maximum(rise_mw, -rise_mw - allowed_fall_mw)
+        if apart_s <= SUDDEN_S:
+            counted_mw[allowed_fall_mw == 0] *= 2
+        top = int(counted_mw.argmax())
+        change = MinuteChange(float(counted_mw[top]), float(from_s[top]), float(to_s[top]))
+        largest = max(largest, change)
+    return largest
+
+
+def _steep_events(record: DrillRecord, mw_per_min: float) -> Iterator[tuple[float, float, float]]:
+    """Each one's request, the time at which its whole drop shows in a mean, and that drop."""
+    for event in exchanges(record.history):
+        drop_mw = event.answer.baseline_mw - event.target_mw
+        allowed_mw = mw_per_min * (event.due_s - event.sent.t_s) / MINUTE_S
+        if event.accepted and drop_mw > STEEP_SHARE * allowed_mw:
+            yield event.sent.t_s, event.due_s + MEAN_S, drop_mw
+
+
+def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
+    if (ramp := terms.minute_ramp) is None:
+        return
+    change = largest_change(record, ramp.mw_per_min)
+    if change.counted_mw > ramp.mw_per_min:
+        yield Finding(
+            "minute ramp",
+            f"the change in power from {change.from_s:g} to {change.to_s:g} s counts as "
+            f"{change.counted_mw:.4g} MW, and the limit is {ramp.mw_per_min:g} MW a minute",
+        )
+    for lost_s, back_s in controllers_lost(record, ramp.controllers):
+        yield from _check_fall(record.meter, ramp, lost_s, back_s)
+
+
+def _check_fall(
+    meter: MeterTrace, ramp: MinuteRampTerms, lost_s: float, back_s: float
+) -> Iterator[Finding]:
+    """Standing still would keep the limit too, but servers with no leader owe their lowest caps."""
+    before = meter.between(lost_s - MEAN_S, lost_s)
+    falling = meter.between(lost_s + LEADERLESS_WAIT_S, back_s)
+    if not len(before) or not len(falling):
+        return
+    t_s = falling.t_s
+    fallen_mw = LEADERLESS_PACE * ramp.mw_per_min * (t_s - lost_s - LEADERLESS_WAIT_S) / MINUTE_S
+    most_mw = np.maximum(before.power_w().mean() / 1e6 - fallen_mw, ramp.lowest_caps_mw)
+    ends_s = np.arange(ceil(t_s[0] + MEAN_S), t_s[-1], dtype=float)
+    over_mw = means_before(t_s, falling.power_w() / 1e6 - most_mw, ends_s, MEAN_S)
+    if len(late_s := ends_s[over_mw > 0]):
+        yield Finding(
+            "minute ramp",
+            f"every controller was lost at {lost_s:.2f} s, and by {late_s[0]:g} s power had "
+            f"fallen at under half of {ramp.mw_per_min:g} MW a minute",
+        )

@@ -1,0 +1,37 @@
+"""What a scenario's site truly draws, worked out from its tables alone."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from wattlease_lab.scenario.schema import Scenario
+
+
+def busy_mw(scenario: Scenario) -> float:
+    """About what the site draws at the start."""
+    idle_w = {kind.name: kind.idle_w for kind in scenario.server_types}
+    extra_w = {
+        each.name: (each.true_busy_w or each.busy_w) - idle_w[each.server_type]
+        for each in scenario.workloads
+    }
+    running_w = sum(
+        extra_w[job.workload] * job.nodes * job.count
+        for job in scenario.jobs
+        if job.arrive_s is None
+    )
+    return (running_w + sum(kind.idle_w * kind.count for kind in scenario.server_types)) / 1e6
+
+
+def lowest_caps_mw(scenario: Scenario) -> float:
+    """The most that the site draws at its lowest caps, with every job started.
+
+    Its share of stuck servers takes no cap, and is counted at peak.
+    """
+    physics, total_w = scenario.physics, 0.0
+    stuck = max(physics.cap_stuck_share, physics.true_cap_stuck_share or 0.0)
+    for kind in scenario.server_types:
+        busy = min(kind.count, sum(job.nodes * job.count for job in scenario.jobs_on(kind.name)))
+        capped_w = kind.min_cap_w + stuck * (kind.peak_w - kind.min_cap_w)
+        total_w += busy * capped_w + (kind.count - busy) * kind.idle_w
+    return total_w / 1e6
