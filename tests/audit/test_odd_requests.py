@@ -11,7 +11,7 @@ import pytest
 from tests.audit.oddities import KINDS, ROUTED, Oddities
 from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
-from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
+from wattlease.replication.proposals import REQUEST_CRASHED
 from wattlease_lab.backends.local.sandbox import Sandbox
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run

@@ -3,11 +3,10 @@
 import pytest
 
 from tests.control.simulated import Simulated
-from wattlease.control.proposals import CLIENT_BYTES, ENTRY_BYTES
-from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
 from wattlease.ledger import entries
 from wattlease.model import api
 from wattlease.model.jobs import MAX_SPEC_BYTES, JobSpec
+from wattlease.replication.proposals import CLIENT_BYTES, ENTRY_BYTES, REQUEST_CRASHED
 
 
 @pytest.fixture

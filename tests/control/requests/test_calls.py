@@ -12,7 +12,6 @@ from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, WARM_UP_S, Simulated
 from wattlease.api.routes import ROUTES
 from wattlease.cli.site import proposal
-from wattlease.control.requests.calls import EXPIRED
 from wattlease.model import api, packing
 from wattlease.model.api import Caller, Problem
 from wattlease.model.calls import REMEMBERED_S, Call
@@ -21,6 +20,7 @@ from wattlease.model.relay_pairs import pairs_of, with_relays
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
+from wattlease.replication.calls import EXPIRED
 from wattlease.replication.decided import SWEEP_S
 from wattlease_lab.scenario.growth import _addressed
 from wattlease_lab.scenario.schema import JobGroup

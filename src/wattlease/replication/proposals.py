@@ -2,25 +2,21 @@
 
 from collections.abc import Callable
 from traceback import format_exc
-from typing import NamedTuple
-
-from msgspec.structs import replace
+from typing import Generic, NamedTuple
 
 from wattlease import raft
-from wattlease.control.host import Host
-from wattlease.control.power.gate import GATED
-from wattlease.control.requests.ledger_handler import REQUEST_CRASHED
-from wattlease.ledger import entries
 from wattlease.model.calls import Call
 from wattlease.model.formats import ProductRelease, TooNewError
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.audit import THE_CLUSTER
 from wattlease.replication.clock import CalendarClock
+from wattlease.replication.entries import Change, CommonChange, EntryRules, Noted
+from wattlease.replication.host import LogHost
 
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
 ENTRY_BYTES = raft.RaftLimits().entry_bytes
-RAISER = "wattlease"
-"""Who did what no client asked for, in the audit record."""
+REQUEST_CRASHED = "request crashed"
 
 
 class _Proposal(NamedTuple):
@@ -29,16 +25,17 @@ class _Proposal(NamedTuple):
     """0 for the leader's own decisions."""
 
 
-class Proposals:
+class Proposals(Generic[Change]):
     def __init__(
         self,
         node: raft.Node,
         clock: CalendarClock,
-        host: Host,
+        host: LogHost,
+        rules: EntryRules[Change],
         release: ProductRelease,
         format_in_use: Callable[[], int],
     ) -> None:
-        self._node, self._clock, self._host = node, clock, host
+        self._node, self._clock, self._host, self._rules = node, clock, host, rules
         self._release, self._format_in_use = release, format_in_use
         self._raised_to = 0
         self._held_back: set[type] = set()
@@ -63,26 +60,26 @@ class Proposals:
         """The first entry in a format is what puts it in use."""
         if readable > (before := self._format):
             self._raised_to = readable
-            noted = entries.Noted("format raised", str(readable))
-            if not self.append(noted, RAISER, lambda: None, now):
+            noted = Noted("format raised", str(readable))
+            if not self.append(noted, THE_CLUSTER, lambda: None, now):
                 self._raised_to = before
 
     def append(
         self,
-        change: entries.Change,
+        change: Change | CommonChange,
         actor: str,
         applied: Callable[[], None],
         now: LeaseTime,
         call: Call | None = None,
     ) -> bool:
-        record = entries.Record(self._format, self._clock.calendar(now), actor, change, call)
+        record = self._rules.record(self._format, self._clock.calendar(now), actor, change, call)
         try:
             data = self._release.encode(record)
         except TooNewError:
             self._hold_back(change)
             return False
         # Encoding checks no bound. Once logged, such an entry would stop every controller for good.
-        self._release.decoder(record.format, entries.Record)(data)
+        self._release.decoder(record.format, type(record))(data)
         if len(data) > ENTRY_BYTES:
             return self._append_in_halves(change, actor, applied, now)
         try:
@@ -91,11 +88,11 @@ class Proposals:
             return False
         proposal = self._by_index[index] = _Proposal(applied, len(data) if actor else 0)
         self._client_bytes += proposal.client_bytes
-        if isinstance(change, GATED):
+        if isinstance(change, self._rules.gated):
             self._gated.add(index)
         return True
 
-    def _hold_back(self, change: entries.Change) -> None:
+    def _hold_back(self, change: Change | CommonChange) -> None:
         if type(change) not in self._held_back:
             self._held_back.add(type(change))
             self._host.log("entry waits for the upgrade", kind=type(change).__name__)
@@ -119,23 +116,12 @@ class Proposals:
         self._client_bytes = self._raised_to = 0
 
     def _append_in_halves(
-        self, change: entries.Change, actor: str, applied: Callable[[], None], now: LeaseTime
+        self, change: Change | CommonChange, actor: str, applied: Callable[[], None], now: LeaseTime
     ) -> bool:
-        if (halves := _halves(change)) is None:
+        if (halves := self._rules.halves(change)) is None:
             self._host.log("entry too large to log", kind=type(change).__name__)
             return False
         first, second = halves
         return self.append(first, actor, lambda: None, now) and self.append(
             second, actor, applied, now
         )
-
-
-def _halves(change: entries.Change) -> tuple[entries.Change, entries.Change] | None:
-    """Two entries with the same effect, if it lists things that do not depend on each other."""
-    match change:
-        case entries.SleepChanged(servers=[_, _, *_] as names):
-            return replace(change, servers=names[::2]), replace(change, servers=names[1::2])
-        case entries.CopiesMoved(relocations=[_, _, *_] as moves):
-            middle = len(moves) // 2
-            return entries.CopiesMoved(moves[:middle]), entries.CopiesMoved(moves[middle:])
-    return None

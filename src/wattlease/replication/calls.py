@@ -2,16 +2,20 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Generic
 
-from wattlease.control.decisions import Reply
-from wattlease.ledger import entries
-from wattlease.ledger.state import Ledger
-from wattlease.model.api import Caller, Outcome, Problem, Request
+from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
 from wattlease.model.calls import Call
 from wattlease.model.lanes import HANDLING
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
+from wattlease.replication.entries import (
+    AppendCall,
+    CallAnswered,
+    Change,
+    CommonChange,
+    CommonState,
+)
 
 FIRST_FORMAT = 4
 BUSY = Problem("unavailable", "the log is busy")
@@ -19,22 +23,12 @@ EXPIRED = Problem("unavailable", "the request had expired when it reached the le
 _UNDECIDED = ("unavailable", "unauthorized")
 
 
-class AppendCall(Protocol):
-    def __call__(
-        self,
-        change: entries.Change,
-        actor: str,
-        applied: Callable[[], None],
-        call: Call | None = None,
-    ) -> bool: ...
-
-
 @dataclass
-class RequestCopy:
+class RequestCopy(Generic[Change]):
     """One copy of a request, which may log one change and must be given one answer."""
 
     caller: Caller
-    _append: AppendCall
+    _append: AppendCall[Change | CommonChange]
     _reply: Reply
     _call: Call | None = None
     """Set if the log is to remember how it was decided."""
@@ -43,7 +37,7 @@ class RequestCopy:
     """An earlier copy was carried out, so this one may only be told how things stand."""
     _logged: bool = False
 
-    def append(self, change: entries.Change, applied: Callable[[], None]) -> bool:
+    def append(self, change: Change | CommonChange, applied: Callable[[], None]) -> bool:
         call = None if self._own_id else self._call
         self._logged = self._append(change, self.caller.name, applied, call)
         return self._logged
@@ -55,7 +49,7 @@ class RequestCopy:
         if self._call is None or needless:
             self._reply(outcome)
         elif not self._append(
-            entries.CallAnswered(problem),
+            CallAnswered(problem),
             self.caller.name,
             lambda: self._reply(outcome),
             self._call,
@@ -63,18 +57,20 @@ class RequestCopy:
             self._reply(BUSY)
 
 
-class Calls:
+class Calls(Generic[Change]):
     """For one term. A leader has applied all of earlier terms before it takes a request."""
 
-    def __init__(self, ledger: Ledger, clock: CalendarClock, append: AppendCall) -> None:
-        self._ledger, self._clock, self._append = ledger, clock, append
+    def __init__(
+        self, state: CommonState, clock: CalendarClock, append: AppendCall[Change | CommonChange]
+    ) -> None:
+        self._state, self._clock, self._append = state, clock, append
         self._under_way: dict[str, list[Reply]] = {}
 
     def copy(
         self, request: Request, caller: Caller, reply: Reply, now: LeaseTime
-    ) -> RequestCopy | None:
+    ) -> RequestCopy[Change] | None:
         """None if this copy has been answered, or will be along with another."""
-        call, state, known_by = caller.call, self._ledger.state, HANDLING[type(request)].known_by
+        call, state, known_by = caller.call, self._state, HANDLING[type(request)].known_by
         if call is None:
             return RequestCopy(caller, self._append, reply)
         if call.key in self._under_way:

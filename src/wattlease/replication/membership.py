@@ -2,25 +2,27 @@
 
 from collections.abc import Callable
 
-from wattlease.ledger.entries import Noted
 from wattlease.model import addresses, api
 from wattlease.model.api import ProblemError
-from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import BusyError, Member, Node
+from wattlease.replication.entries import Noted
+
+CheckName = Callable[[str], None]
+"""Raises `ValueError` if a new member may not have that name."""
 
 
 def change_members(
     request: api.AddMember | api.RemoveMember,
     node: Node,
-    site: Site,
+    check_name: CheckName,
     note: Callable[[Noted], None],
     now: LeaseTime,
 ) -> None:
     """Start the change, and note that. It raises until it is done, so the client asks again."""
     try:
         if isinstance(request, api.AddMember):
-            _add(Member(request.name, request.address), node, site, note, now)
+            _add(Member(request.name, request.address), node, check_name, note, now)
         else:
             _remove(request.name, node, note, now)
     except ValueError as error:
@@ -30,9 +32,9 @@ def change_members(
 
 
 def _add(
-    new: Member, node: Node, site: Site, note: Callable[[Noted], None], now: LeaseTime
+    new: Member, node: Node, check_name: CheckName, note: Callable[[Noted], None], now: LeaseTime
 ) -> None:
-    _check_new(new, node, site)
+    _check_new(new, node, check_name)
     if new in node.members:
         return
     if node.joining != new:
@@ -53,11 +55,9 @@ def _remove(name: str, node: Node, note: Callable[[Noted], None], now: LeaseTime
         raise BusyError(f"the change for {name} is under way")
 
 
-def _check_new(new: Member, node: Node, site: Site) -> None:
+def _check_new(new: Member, node: Node, check_name: CheckName) -> None:
     addresses.split(new.address)
-    daemons = [relay.name for relay in site.relays] + [store.name for store in site.stores]
-    if new.name in site.index_of or new.name in daemons:
-        raise ValueError(f"{new.name!r} is the name of a server, a relay or a store")
+    check_name(new.name)
     for member in node.contacts:
         corrected = member == node.joining and member.name == new.name
         if (
