@@ -181,7 +181,7 @@ def offers(scenario, timings):
     site.world.run_for(10)
     process = site.leader()
     leader = process.core.leader
-    snapshot = leader.look(process.clock.read())
+    snapshot = leader.observe(process.clock.read())
     schedule, baseline_w = leader.schedules.current(snapshot), leader.history.baseline_w(WHOLE_SITE)
     for chosen in timings:
         inventory = Inventory(replace(site.cluster.site, timing=chosen), has_switches=True)

@@ -43,7 +43,7 @@ class LiveSite:
         return self.cluster.leader().core.leader
 
     def snapshot(self):
-        return self.leader.look(self.cluster.leader().clock.read())
+        return self.leader.observe(self.cluster.leader().clock.read())
 
     def schedule(self):
         return self.leader.schedules.current(self.snapshot())

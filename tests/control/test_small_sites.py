@@ -118,7 +118,7 @@ def test_the_loss_of_a_relay_makes_no_server_look_silent():
 
     def look():
         if run.world.zero and (leader := run.cluster.leader()):
-            silent.append(leader.core.leader.look(leader.clock.read()).silent.sum())
+            silent.append(leader.core.leader.observe(leader.clock.read()).silent.sum())
         run.world.after(0.05, look)
 
     run.world.after(0, look)

@@ -59,7 +59,9 @@ def encode(route: Route, request: Request) -> Message:
             body = _without_default_pause(body) if isinstance(request, SubmitJob) else body
             _check_numbers(msgspec.to_builtins(body))
             return Message(route.method, path, msgspec.json.encode(body))
-        query = urlencode({name: _text(value) for name, value in rest.items() if value is not None})
+        # A switch that is off is left out, since a controller of the last release may not know it.
+        given = {name: x for name, x in rest.items() if x is not None and x is not False}
+        query = urlencode({name: _text(value) for name, value in given.items()})
     except UnicodeError as error:
         raise ApiError("invalid", "the request holds text that is not valid Unicode") from error
     return Message(route.method, f"{path}?{query}" if query else path)

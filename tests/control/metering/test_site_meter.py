@@ -244,7 +244,7 @@ def test_a_lagging_meter_proves_nothing_to_a_leader_that_did_not_see_the_load_fa
     validator = SiteMeterValidator(leader.inventory, History(halls=1))
     validator.take_over(now)
     validator.compare_with(Servers(now, 99e3, power_w=100e3, most_w=100e3, unread_w=0))
-    validator.read(150e3, leader.look(now), now)
+    validator.read(150e3, leader.observe(now), now)
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
     validator.correct(sample, now)
     assert (sample.least_w[-1], sample.power_w[-1]) == (99e3, 150e3)
@@ -280,9 +280,9 @@ def test_a_reading_that_was_taken_as_the_load_fell_proves_no_more_as_it_ages():
     for at_s, power_w in enumerate([150e3] * 3 + [100e3] * 5):
         validator.compare_with(Servers(now + at_s, power_w, power_w, power_w, unread_w=0))
         if at_s == 2:
-            validator.read(150.1e3, leader.look(now), now + at_s)
+            validator.read(150.1e3, leader.observe(now), now + at_s)
         if at_s == 5:
-            validator.read(150e3, leader.look(now), now + at_s)
+            validator.read(150e3, leader.observe(now), now + at_s)
     sample = Second(0.0, [100e3] * 2, [0.0] * 2, 1.0, [99e3] * 2, [100e3] * 2)
     validator.correct(sample, now + 7)
     assert (sample.least_w[-1], sample.power_w[-1]) == (pytest.approx(99.5e3), 150e3)

@@ -14,12 +14,15 @@ class Quotes:
     def __init__(self) -> None:
         self._ended_w: defaultdict[int, deque[tuple[LeaseTime, float]]] = defaultdict(deque)
 
-    def note(self, scope: int, ended_w: float, now: LeaseTime) -> float:
-        """Gives the least that any offer which still stands has counted."""
+    def least_w(self, scope: int, ended_w: float, now: LeaseTime) -> float:
+        """The least that any offer which still stands has counted, or else `ended_w`."""
+        standing = (its_w for at, its_w in self._ended_w.get(scope, ()) if at >= now - QUOTED_S)
+        return min(next(standing, ended_w), ended_w)
+
+    def note(self, scope: int, ended_w: float, now: LeaseTime) -> None:
         rising = self._ended_w[scope]
         while rising and rising[-1][1] >= ended_w:
             rising.pop()
         rising.append((now, ended_w))
         while rising[0][0] < now - QUOTED_S:
             rising.popleft()
-        return rising[0][1]

@@ -3,6 +3,7 @@
 from wattlease.control.arrays import Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.power.parking import MOST_LEAVING
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobLeaving
 from wattlease.ledger.records import JobRecord
@@ -19,10 +20,15 @@ class DepartureQueue:
     """
 
     def __init__(
-        self, decisions: Decisions, snapshot: SiteSnapshot, unfit: Mask, idle: Mask
+        self,
+        live: Allocations,
+        decisions: Decisions,
+        snapshot: SiteSnapshot,
+        unfit: Mask,
+        idle: Mask,
     ) -> None:
         """The `idle` have been leaving for longer than their bytes would take."""
-        self._decisions = decisions
+        self._live, self._decisions = live, decisions
         self._snapshot = snapshot
         allocations, units = snapshot.allocations, snapshot.units
         # A job that is cut off is not using the storage.
@@ -41,6 +47,9 @@ class DepartureQueue:
         unfit |= ~(snapshot.responsive & snapshot.current)
         self.heard = allocations.movable[units.heads] & (units.tally(unfit) == 0)
         self.able = self.heard & (units.tally(~snapshot.controlled) == 0)
+
+    def jobs_in(self, rows: Ints) -> list[tuple[int, JobRecord]]:
+        return jobs_in(self._live, self._snapshot, rows)
 
     def has_room(self, job: JobRecord) -> bool:
         return self._may_ask(job) and self._room_gb > 0
@@ -62,8 +71,8 @@ class DepartureQueue:
         self._decisions.decide(job.number, JobLeaving(job.number, job.token, why, to))
 
 
-def jobs_in(snapshot: SiteSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
+def jobs_in(live: Allocations, snapshot: SiteSnapshot, rows: Ints) -> list[tuple[int, JobRecord]]:
     """The first of these rows of the gangs, each with its job."""
     rows = rows[:MOST_LEAVING]
     pairs = zip(rows.tolist(), snapshot.units.heads[rows].tolist(), strict=True)
-    return [(row, job) for row, head in pairs if (job := snapshot.allocations.job_on(head))]
+    return [(row, job) for row, head in pairs if (job := live.job_on(head))]

@@ -10,7 +10,7 @@ from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.checkpoints import SLOW_S, transfer_s
-from wattlease.control.jobs.departures import DepartureQueue, jobs_in
+from wattlease.control.jobs.departures import DepartureQueue
 from wattlease.control.jobs.promised_parking import PromisedParking
 from wattlease.control.jobs.savings import find_halls, worthwhile
 from wattlease.control.limits import Limit
@@ -94,7 +94,9 @@ class Evacuation:
         if self.commitments.near or drained.any():
             schedule = self.schedules.current(snapshot)
             no_stores = sum(self.copy_manager.up(snapshot.now).values()) < 2
-            queue = DepartureQueue(self.decisions, snapshot, resting | no_stores, idle)
+            queue = DepartureQueue(
+                self.allocations, self.decisions, snapshot, resting | no_stores, idle
+            )
             self.promised.tick(schedule, queue)
             if not self.parking:
                 self._use_spare_storage(schedule, queue, drained)
@@ -117,8 +119,8 @@ class Evacuation:
             if limit.id not in promised:
                 self._save_throughput(limit, schedule, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
-        for _, job in jobs_in(
-            snapshot, np.flatnonzero(queue.heard & (snapshot.units.tally(drained) > 0))
+        for _, job in queue.jobs_in(
+            np.flatnonzero(queue.heard & (snapshot.units.tally(drained) > 0))
         ):
             if (
                 queue.has_room(job)
@@ -136,7 +138,7 @@ class Evacuation:
             self.commitments.act_for(limit.id)
             self._slept_for[limit.id] = savings.sleepy | self._slept_for.get(limit.id, False)
         moving = bool(len(savings.moves) and self.allocations.departing)
-        for _, job, hall in find_halls(wanted, savings, snapshot, capacity):
+        for _, job, hall in find_halls(wanted, savings, snapshot, capacity, self.allocations):
             if not queue.has_room(job):
                 return
             self.commitments.act_for(limit.id)
@@ -144,7 +146,7 @@ class Evacuation:
             moving = True
         if moving:
             return
-        for _, job in jobs_in(snapshot, _few(limit, schedule, savings.parks)):
+        for _, job in queue.jobs_in(_few(limit, schedule, savings.parks)):
             if queue.has_room(job) and capacity.has_storage_for(job):
                 self.commitments.act_for(limit.id)
                 self._parked_for[job.number] = limit.id

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from wattlease.control.jobs.departures import DepartureQueue, jobs_in
+from wattlease.control.jobs.departures import DepartureQueue
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import PROMPT_S
@@ -59,7 +59,7 @@ class PromisedParking:
         named[rows[queue.able[rows] | queue.leaving[units.heads[rows]]]] = True
         self.next_up |= units.servers(named)
         slow_ones = False
-        for row, job in jobs_in(snapshot, rows[queue.able[rows]]):
+        for row, job in queue.jobs_in(rows[queue.able[rows]]):
             slow = snapshot.allocations.save_s[units.heads[row]] > PROMPT_S
             if queue.has_promised_room(job, whatever_its_size=slow and slow_ones):
                 slow_ones |= slow

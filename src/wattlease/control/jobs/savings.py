@@ -14,6 +14,7 @@ from wattlease.control.power.lowering import aims_w
 from wattlease.control.power.planner import Planner
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import PARK_FINISH_S, Need
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import JobRecord
@@ -67,7 +68,7 @@ def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
 
 
 def find_halls(
-    wanted: Levels, savings: Savings, snapshot: SiteSnapshot, capacity: Capacity
+    wanted: Levels, savings: Savings, snapshot: SiteSnapshot, capacity: Capacity, live: Allocations
 ) -> Iterator[tuple[int, JobRecord, int]]:
     """Rows, their jobs and other halls for them, until the rest can run at full speed."""
     inventory, scope, sleepy = snapshot.inventory, wanted.limit.scope, savings.sleepy
@@ -78,7 +79,7 @@ def find_halls(
     limited = {scope, *(limit.scope for limit in capacity.near)}
     halls = [hall for hall in range(inventory.halls) if hall not in limited]
     freed_w = _busy_w(snapshot) + snapshot.units.sum(sleep_w(snapshot) * sleepy)
-    for row, job in jobs_in(snapshot, savings.moves):
+    for row, job in jobs_in(live, snapshot, savings.moves):
         if excess_w <= 0:
             return
         # Caps shed a remainder for less than moving a much larger job would overshoot by.
@@ -90,7 +91,9 @@ def find_halls(
             yield row, job, hall
 
 
-def foresee(wanted: Levels, schedule: Schedule, need: Need | None) -> tuple[Mask, Mask, float]:
+def foresee(
+    wanted: Levels, schedule: Schedule, need: Need | None, live: Allocations
+) -> tuple[Mask, Mask, float]:
     """For a preview: the jobs that would be moved and parked, and the idle watts freed."""
     snapshot, scope = schedule.floor_cache.snapshot, wanted.limit.scope
     units, allocations = snapshot.units, snapshot.allocations
@@ -101,7 +104,8 @@ def foresee(wanted: Levels, schedule: Schedule, need: Need | None) -> tuple[Mask
     else:
         able = allocations.movable[units.heads] & snapshot.jobs_within(scope)
         savings = worthwhile(wanted, snapshot, able)
-        moved[[row for row, *_ in find_halls(wanted, savings, snapshot, Capacity(schedule))]] = True
+        moves = find_halls(wanted, savings, snapshot, Capacity(schedule), live)
+        moved[[row for row, *_ in moves]] = True
         parked[savings.parks] = not moved.any()
         asleep &= savings.sleepy
     freed_w = sleep_w(snapshot) * (asleep | units.servers(parked))

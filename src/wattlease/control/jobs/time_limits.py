@@ -80,8 +80,8 @@ class TimeKeeper:
             self._log(heads, free, now)
 
     def _heads(self) -> Ints:
-        heads = self.allocations.units.heads
-        return heads[self.allocations.ends_s[heads] < NEVER]
+        limited = np.flatnonzero(self.allocations.ends_s < NEVER)
+        return limited[self.allocations.head[limited] == limited]
 
     def _note(self, job: JobRecord, head: int, now: LeaseTime) -> None:
         """Take in what the ledger says. Its figure stands only for an instance that is new here."""

@@ -175,7 +175,7 @@ class StopProber:
 
     def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float, wait: bool) -> bool:
         """Ask about as many jobs as there is room for. True if others are about to be ready."""
-        allocations, units, now = self._allocations, snapshot.units, snapshot.now
+        allocations, units, now = snapshot.allocations, snapshot.units, snapshot.now
         heads = units.heads
         owed = allocations.stops.unknown & allocations.pausable[heads] & snapshot.staying[heads]
         owed &= allocations.duty[heads] < 1  # Such slices have no stop between them.

@@ -77,7 +77,7 @@ class Throughput:
         if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
             duty = snapshot.draws.duty[units.heads]
             speeds[:-1] *= np.where(units.tally(slicing) > 0, duty, 1)
-        return self.allocations.ties(units).least(speeds[:-1])
+        return snapshot.allocations.ties(units).least(speeds[:-1])
 
     def _server_speeds(self, snapshot: SiteSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
@@ -86,7 +86,9 @@ class Throughput:
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
         stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
-        over = envelope.changes.over_cap(envelope.standing, self.server_table.readings["draw_w"])
+        over = envelope.changes.over_cap(
+            envelope.standing, envelope.server_table.readings["draw_w"]
+        )
         uncapped = draws.blind | (draws.capless & over)
         # A limit that takes nothing still caps a job at its usual peak, as the meters put that.
         backstop = cap_w > draws.high_w * (1 - snapshot.ratings.meter_bias)
@@ -103,8 +105,8 @@ class Throughput:
         stray_w = snapshot.estimate_w[servers] - idle_w
         if (counted_w := self.history.counted_w) is not None:
             stray_w = np.maximum(stray_w, counted_w[1][servers])
-        stray = self.allocations.unregistered[servers]
-        slowdown = snapshot.profiles.slowdown[self.allocations.workload[servers]]
+        stray = snapshot.allocations.unregistered[servers]
+        slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[servers]]
         spans_w = (
             np.where(stray, stray_w, x[servers] - idle_w) for x in (draws.low_w, draws.high_w)
         )

@@ -12,11 +12,12 @@ from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.estimator import Estimator
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.observer import Observer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
+from wattlease.ledger.state import Ledger
 from wattlease.model.site import Site
 from wattlease.replication.clock import CalendarClock
 
@@ -25,17 +26,16 @@ _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `ServerTable`: what a successor would soon know too."""
 
 
-def schedule_for(
-    site: Site, present: Schedule, server_table: ServerTable, clock: CalendarClock
-) -> Schedule:
+def schedule_for(site: Site, present: Schedule, ledger: Ledger, clock: CalendarClock) -> Schedule:
     """An added server counts as on and idle. The site must have every job's and event's names."""
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
-    snapshot, old = _snapshot(site, seen, server_table, clock), seen.inventory.site
+    allocations = Allocations(Inventory(site, seen.inventory.may_sleep), ledger)
+    snapshot, old = _snapshot(allocations, seen, clock), seen.inventory.site
     rates = rates._replace(
         storage_gb_per_s=rates.storage_gb_per_s * site.storage_gb_per_s / old.storage_gb_per_s,
         ramp_w_per_s=rates.ramp_w_per_s * site.ramp_mw_per_s / old.ramp_mw_per_s,
     )
-    arrivals = Arrivals(snapshot.allocations, seen.now)
+    arrivals = Arrivals(allocations, seen.now)
     was = present.floor_cache
     let_in = _renumbered(was.arrivals(WHOLE_SITE), old, site)
     kept_on = snapshot.allocations.drained.copy()
@@ -46,13 +46,10 @@ def schedule_for(
     return present.under(floor_cache).of(limits)
 
 
-def _snapshot(
-    site: Site, seen: SiteSnapshot, server_table: ServerTable, clock: CalendarClock
-) -> SiteSnapshot:
-    now, inventory = seen.now, Inventory(site, seen.inventory.may_sleep)
-    allocations = Allocations(inventory, seen.allocations.ledger)
+def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock) -> SiteSnapshot:
+    now, inventory, server_table = seen.now, allocations.inventory, seen.envelope.server_table
     changed = ServerTable(inventory, server_table.term, server_table.since)
-    was_at = _rows_in(seen.inventory.site, site)
+    was_at = _rows_in(seen.inventory.site, inventory.site)
     kept = was_at >= 0
     for old, new, names in (
         (server_table, changed, _CARRIED),
@@ -61,8 +58,8 @@ def _snapshot(
         for name in names:
             getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]
     grants = Grants(inventory, changed, lambda *_: None, lambda: now, now)
-    estimator = Estimator(inventory, allocations, changed, grants, clock)
-    snapshot = estimator.look(now, seen.overhead_w, seen.meter_fault)
+    observer = Observer(allocations, changed, grants, clock)
+    snapshot = observer.observe(now, seen.overhead_w, seen.meter_fault)
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
 
 

@@ -58,7 +58,9 @@ class Lowered(NamedTuple):
     """For the status, if anything falls."""
 
 
-def make_plan(snapshot: SiteSnapshot, limits: list[Limit], spared: Mask) -> Planned:
+def make_plan(
+    snapshot: SiteSnapshot, limits: list[Limit], spared: Mask, probed_since: Floats
+) -> Planned:
     """Plan for the limits that bind now. The jobs of `spared` servers are paused last."""
     inventory, units = snapshot.inventory, snapshot.units
     wanted = [levels(limit, snapshot) for limit in binding(limits, snapshot.now)]
@@ -70,7 +72,7 @@ def make_plan(snapshot: SiteSnapshot, limits: list[Limit], spared: Mask) -> Plan
     limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
     planner = Planner(snapshot, min(each.at for each in wanted), spared=spared, limited=limited)
     plan, wanted = _best_plan(snapshot, planner, wanted)
-    _probe(snapshot, plan, shed)
+    _probe(snapshot, plan, shed, probed_since)
     for each in wanted:
         if not shed.caps_can_land(each):
             shed.bridge(planner, each)
@@ -127,13 +129,13 @@ def _settled_plan(
     return plan, swings_w, any(each.rippled_w > each.band_w for each in wanted)
 
 
-def _probe(snapshot: SiteSnapshot, plan: Plan, shed: Shed) -> None:
+def _probe(snapshot: SiteSnapshot, plan: Plan, shed: Shed, probed_since: Floats) -> None:
     unfit = snapshot.units.tally(
         ~(snapshot.controlled & snapshot.measured) | snapshot.draws.capless
     )
     able = (unfit == 0) & (plan.hall_price[snapshot.job_hall] > 0) & ~plan.paused
     able &= ~snapshot.allocations.full_speed[snapshot.units.heads]
-    probes = snapshot.profiles.probes(snapshot.allocations, able, snapshot.now)
+    probes = snapshot.profiles.probes(snapshot.allocations, able, probed_since, snapshot.now)
     if probes.any():
         plan.cap_w[probes] = snapshot.inventory.min_cap_w[snapshot.units.heads[probes]]
         shed.take(plan, probes)

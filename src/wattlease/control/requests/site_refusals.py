@@ -43,10 +43,12 @@ def _stranded(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
 
 
 class Refusals:
-    def __init__(self, diff: SiteDiff, schedule: Schedule, relays_down: set[str]) -> None:
+    def __init__(
+        self, diff: SiteDiff, schedule: Schedule, ledger: Ledger, relays_down: set[str]
+    ) -> None:
         self._diff, self._schedule, self._relays_down = diff, schedule, relays_down
         self._snapshot = schedule.floor_cache.snapshot
-        self._ledger = self._snapshot.allocations.ledger
+        self._ledger = ledger
 
     def __iter__(self) -> Iterator[str]:
         rules = (

@@ -1,78 +1,36 @@
 """The ledger's jobs and servers as arrays. Every replica keeps it, so a new leader starts warm."""
 
 from collections.abc import Iterable
-from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER, Ints, Mask
+from wattlease.control.arrays import NEVER, Ints
 from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.job_columns import JobColumns
 from wattlease.control.servers.phases import Phases
-from wattlease.control.servers.stop_profiles import StopProfiles
-from wattlease.control.servers.stops import StopCurve
-from wattlease.control.servers.ties import Ties
 from wattlease.control.servers.traits import LEFT_ALONE, Traits, traits_of
-from wattlease.control.units import Units
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import REHEARSAL_S, JobSpec
 
 
-class Allocations:
-    """Each array has one element a server, which describes the job on it."""
+class Stamp(NamedTuple):
+    """It differs whenever a frozen copy would, but for the time that jobs have left."""
+
+    layout: object
+    rest: object
+
+
+class Allocations(JobColumns):
+    """It mirrors the ledger. What the servers say is added only to its frozen copies."""
 
     def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
-        self.inventory = inventory
+        super().__init__(inventory)
         self.ledger = ledger
-        count = inventory.count
-        self.head = np.full(count, -1)
-        self.number = np.zeros(count, int)
-        self.token = np.zeros(count, np.uint32)
-        self.workload = np.zeros(count, int)
-        self.weight = np.zeros(count)
-        self.full_speed = np.zeros(count, bool)
-        self.pausable = np.zeros(count, bool)
-        self.movable = np.zeros(count, bool)
-        self.parkable = np.zeros(count, bool)
-        self.unrehearsed = np.zeros(count, bool)
-        """At a job's first server: it is unmodified, and no order to save has been tried on it."""
-        self.saves_fail = np.zeros(count, bool)
-        self.pause_s = np.zeros(count, np.float32)
-        self.save_s = np.zeros(count)
-        self.checkpoint_gb = np.zeros(count)
-        self.duty = np.zeros(count, np.float32)
-        self.phase_s = np.zeros(count, np.float32)
         self.phases = Phases(inventory.site)
-        self._parts: dict[str, dict[int, JobSpec]] = {}
-        """By another scheduler's name for a job: its placed parts, of which each hall has one."""
-        self._whole = np.zeros(count, int)
-        """For the parts of one job: the number of the first. Else the job's own."""
-        self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
-        """At a job's first server: what its own stop gave, if that has been measured."""
-        self._stops_version = ledger.stops_version, ledger.state.format
-        self.ends_s = np.full(count, NEVER)
-        """When its time limit ends it, on the calendar."""
-        self.unregistered = np.zeros(count, bool)
-        """It is busy with no job of the ledger's, and stands as a job of its own, numbered 0."""
-        self.checkpoint_every_s = np.zeros(count)
-        self.checkpoint_due = np.full(count, NEVER)
-        self.unparked = np.zeros(count, bool)
-        self.leaving = np.zeros(count, bool)
-        self.stopping = np.zeros(count, bool)
-        self.asleep = np.zeros(count, bool)
-        self.confirmed_off = np.zeros(count, bool)
-        self.waking = np.zeros(count, bool)
-        self.withdrawn = np.zeros(count, bool)
-        self.dead = np.zeros(count, bool)
-        self.drained = inventory.shadow.copy()
-        """Someone may be working on it, or it is in shadow, so it is never switched off."""
-        self.left_alone = np.zeros(count, bool)
-        """Its job has a server in shadow, and so has the traits `LEFT_ALONE` and not its own."""
-        self.own_traits = {name: np.zeros(count, bool) for name in LEFT_ALONE}
         self.waiting: dict[int, JobRecord] = {}
-        self.interrupted: dict[int, JobRecord] = {}
-        """Those of the waiting that have run before."""
         self.adopting: dict[int, JobRecord] = {}
         """Those of the waiting that another scheduler has started."""
         self.departing: dict[int, JobRecord] = {}
@@ -83,51 +41,11 @@ class Allocations:
             self.job_changed(job)
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
 
-    @cached_property
-    def units(self) -> Units:
-        return Units(self.head)
-
     @property
-    def has_external(self) -> bool:
-        return bool(self._parts)
-
-    def ties(self, units: Units) -> Ties:
-        heads = units.heads if self._parts else units.heads[:0]
-        return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
-
-    @property
-    def alone(self) -> Mask:
-        """The servers whose job has no other, in any hall."""
-        alone = self.units.servers(self.units.size == 1) & (self.number > 0)
-        for parts in (parts for parts in self._parts.values() if len(parts) > 1):
-            alone[[self.servers_of[part][0] for part in parts]] = False
-        return alone
-
-    def whole_jobs(self, servers: Ints) -> Mask:
-        """Every server of the jobs on these, in whichever halls their parts are."""
-        placed = self.number > 0
-        return placed & np.isin(self._whole, self._whole[servers[placed[servers]]])
-
-    @cached_property
-    def stops(self) -> StopProfiles:
-        heads = self.units.heads
-        state, sliced = self.ledger.state, self.duty[heads] > 0
-        stops = StopProfiles(self.inventory.site, state.format, sliced, self._own_stop[:, heads])
-        stops.inherit(state, self.number[heads], self.workload[heads], sliced)
-        return stops
-
-    @cached_property
-    def stop_curve(self) -> StopCurve:
-        return StopCurve(*map(self.units.spread, self.stops.by_job))
-
-    def follow_stops(self) -> None:
-        if self._stops_version != (self.ledger.stops_version, self.ledger.state.format):
-            self._forget_stops()
-
-    def _forget_stops(self) -> None:
-        self._stops_version = self.ledger.stops_version, self.ledger.state.format
-        self.__dict__.pop("stops", None)
-        self.__dict__.pop("stop_curve", None)
+    def stamp(self) -> Stamp:
+        ledger, state = self.ledger, self.ledger.state
+        rest = self.version, state.maintenance, state.roll_call is None, bool(state.reserves)
+        return Stamp((self.layout, ledger.stops_version, state.format), rest)
 
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
@@ -144,7 +62,7 @@ class Allocations:
             )
 
     def job_changed(self, job: JobRecord) -> None:
-        self.follow_stops()
+        self.version += 1
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
             (self.waiting, waits),
@@ -181,21 +99,16 @@ class Allocations:
             self.checkpoint_due[servers[0]] = -NEVER if job.asks else due
 
     def _follow_rehearsal(self, job: JobRecord, servers: list[int]) -> None:
-        self.unrehearsed[servers[0]] = job.awaits_rehearsal
         traits = traits_of(job.spec, self.inventory.site, job.rehearsal == "passed")
+        was = self.unrehearsed[servers[0]], self.own_traits["movable"][servers[0]]
+        self.layout += was != (job.awaits_rehearsal, traits.movable)
+        self.unrehearsed[servers[0]] = job.awaits_rehearsal
         for name in ("movable", "parkable"):
             self.own_traits[name][servers] = getattr(traits, name)
             getattr(self, name)[servers] = getattr(traits, name) & ~self.left_alone[servers]
 
-    def set_unregistered(self, busy: Mask) -> None:
-        changed = np.flatnonzero(busy != self.unregistered)
-        if len(changed):
-            self.unregistered = busy.copy()
-            self.head[changed] = np.where(busy[changed], changed, -1)
-            self.workload[changed] = len(self.inventory.site.workloads)
-            self._describe(changed, Traits())
-
     def servers_changed(self, names: Iterable[str]) -> None:
+        self.layout += 1
         state, index_of = self.ledger.state, self.inventory.site.index_of
         for name in names:
             if (server := index_of.get(name)) is not None:
@@ -221,7 +134,7 @@ class Allocations:
         self.phase_s[at] = job.phase_s
         self.phases.add(job.number, spec, servers[0], job.phase_s)
         self.unparked[at] = job.why == "parked"
-        self.workload[at], self.unregistered[at] = workload, False
+        self.workload[at] = workload
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
         self._whole[at] = job.number
         self._describe(at, traits_of(spec, inventory.site))
@@ -268,5 +181,4 @@ class Allocations:
     def _describe(self, at: int | Ints, traits: Traits) -> None:
         for name, value in zip(Traits._fields, traits, strict=True):
             getattr(self, name)[at] = value
-        self.__dict__.pop("units", None)
-        self._forget_stops()
+        self.layout += 1

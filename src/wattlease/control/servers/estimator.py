@@ -1,21 +1,25 @@
-"""Turns readings into a snapshot of the site."""
+"""One look at the site: from what was known, and what has been heard since, to a frozen view.
+
+A look changes nothing that it is given. What it learns is in the `Knowledge` that it gives back,
+which only the `Observer` keeps.
+"""
 
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask
-from wattlease.control.servers.allocations import Allocations
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.frozen import alias, freeze, thawed
+from wattlease.control.servers.allocations import Allocations, Stamp
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
-from wattlease.control.servers.grants import Grants
-from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.occupancy import Occupancy
+from wattlease.control.servers.job_columns import FrozenAllocations
+from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.standing import Muster, Standing
+from wattlease.control.servers.standing import Muster, Standing, found_off
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.units import Units
@@ -23,7 +27,6 @@ from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
-from wattlease.replication.clock import CalendarClock
 
 RELEARN_S = 1.0
 """Servers report once in this time, so what jobs want is worked out no more often."""
@@ -40,43 +43,85 @@ class _Wants(NamedTuple):
     high_w: Floats
 
 
+class _Learned(NamedTuple):
+    at: LeaseTime
+    units: Units
+    seen: _Wants
+    most: _Wants
+
+
+class Knowledge(NamedTuple):
+    """All that one look hands on to the next. It is frozen, like the view."""
+
+    changes: Changes
+    occupancy: Occupancy
+    profiles: Profiles
+    paused_by: Floats
+    wants: _Learned | None = None
+    allocations: tuple[Stamp, FrozenAllocations] | None = None
+
+    @classmethod
+    def none(cls, allocations: Allocations, since: LeaseTime) -> "Knowledge":
+        inventory = allocations.inventory
+        occupancy, paused_by = Occupancy(allocations, since), np.full(inventory.count, NEVER)
+        return cls(Changes(inventory), occupancy, Profiles(inventory), paused_by)
+
+
+class Sightings(NamedTuple):
+    """What has been heard from outside the leader, up to one moment."""
+
+    now: LeaseTime
+    calendar_offset_s: float
+    server_table: ServerTable
+    """A frozen copy."""
+    raised_cap_w: Floats
+    """Its `rise_cap_w` before the newest acknowledgements were taken in."""
+    quiet_since: Floats
+    """By server: the latest time from which a lease that we do not know of can count."""
+    scheduler: SchedulerReport
+    overhead_w: float
+    meter_fault: str | None
+
+
 class Estimator:
+    """Good for one look. It works on its own copies of what was known."""
+
     envelope_type = Envelope
     muster_type = Muster
 
-    def __init__(
-        self,
-        inventory: Inventory,
-        allocations: Allocations,
-        server_table: ServerTable,
-        grants: Grants,
-        clock: CalendarClock,
-    ) -> None:
-        self._clock = clock
-        self.occupancy = Occupancy(allocations, server_table)
-        self._inventory = inventory
-        self._allocations = allocations
-        self._server_table = server_table
-        self._grants = grants
-        self._site = inventory.site
-        self.profiles = Profiles(inventory)
-        self._muster = self.muster_type(allocations, server_table, self.occupancy)
-        self._changes = Changes(inventory)
-        self._learned: tuple[LeaseTime, Units, _Wants, _Wants] | None = None
+    def __init__(self, known: Knowledge, sightings: Sightings, allocations: Allocations) -> None:
+        self._known, self._sightings = known, sightings
+        self._server_table = sightings.server_table
+        self._inventory, self._site = allocations.inventory, allocations.inventory.site
+        self._changes, self._occupancy = thawed(known.changes), thawed(known.occupancy)
+        self._profiles = alias(known.profiles)
+        self._stamp = allocations.stamp
+        self._allocations = self._with_unregistered(allocations)
 
-    def look(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> SiteSnapshot:
-        self._allocations.follow_stops()
-        self._changes.note_raises(self._server_table.rise_cap_w)
-        self._server_table.reconcile(now)
-        standing = self._muster.take(now)
+    def _with_unregistered(self, live: Allocations) -> FrozenAllocations:
+        table, sightings = self._server_table, self._sightings
+        unregistered = self._occupancy.find_unregistered(
+            table.readings, live, sightings.scheduler, found_off(table, live), sightings.now
+        )
+        if self._known.allocations:
+            stamp, last = self._known.allocations
+            if stamp.layout == self._stamp.layout and (unregistered == last.unregistered).all():
+                return last.caught_up(live, live.ledger.state)
+        return FrozenAllocations(live, live.ledger.state, unregistered)
+
+    def look(self) -> tuple[SiteSnapshot, Knowledge]:
+        now = self._sightings.now
+        self._changes.note_raises(self._sightings.raised_cap_w)
+        muster = self.muster_type(self._allocations, self._server_table, self._known.paused_by)
+        standing = muster.take(now)
         measured = standing.current & (self._server_table.readings["want_w"] > 0)
-        seen, most = self._wants(measured, now)
+        _, _, seen, most = wants = self._wants(measured, now)
         draws = self._draws(standing, seen, most)
         likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w, stop=self._likely(draws.stop))
         level_w = draws.level_w(standing.cap_w, standing.running)
         self._changes.note(standing, draws, level_w, self._server_table.readings["draw_w"])
         self._changes.date_freezes(standing, draws, self._server_table.readings["stopped_s"])
-        envelope = self._envelope(standing, draws, likely, level_w, overhead_w)
+        envelope = self._envelope(standing, draws, likely, level_w)
         likely_w = self._changes.likely_w(standing, self._as_rated(likely), envelope.metered)
         light = self._changes.light(standing, likely, envelope.metered, likely_w)
         likely_w[light] = envelope.mean_w[light]
@@ -84,24 +129,21 @@ class Estimator:
         unread = standing.flagged(leases.BLIND) & (self._server_table.readings["draw_w"] == 0)
         likely_w = np.where(unread & (self._allocations.number == 0), draws.rest_w, likely_w)
         estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
-        return self._snapshot(envelope, likely, measured, estimate_w, meter_fault)
-
-    def take_overcount_j(self) -> Floats:
-        return self._changes.take_overcount_j()
-
-    def learn(self, snapshot: SiteSnapshot) -> None:
-        """Correct the model from the capped jobs that report their own speed."""
-        units, draws, cap_w = snapshot.units, snapshot.likely, snapshot.envelope.standing.cap_w
-        reported = self._server_table.readings["speed"][units.heads]
-        if not ((reported > 0) & (cap_w[units.heads] < snapshot.job_want_w)).any():
-            return
-        steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
-        sure = units.tally(~steady | (snapshot.phase == Phase.HELD)) == 0
-        # A job goes at the pace of the server that gets the least share of what it wants.
-        wanted_w = (draws.low_w + draws.high_w) / 2 - draws.rest_w
-        share = np.ones(units.count + 1, np.float32)
-        np.minimum.at(share, units.row, (draws.running_w(cap_w) - draws.rest_w) / wanted_w)
-        self.profiles.learn_slowdown(self._allocations, share[:-1], reported, sure)
+        snapshot = self._snapshot(envelope, likely, measured, estimate_w)
+        learned = self._changes, self._occupancy, self._profiles
+        for part in (
+            snapshot,
+            envelope,
+            standing,
+            draws,
+            draws.stop,
+            likely,
+            likely.stop,
+            *learned,
+        ):
+            freeze(part)
+        allocations = self._stamp, self._allocations
+        return snapshot, Knowledge(*learned, standing.paused_by, wants, allocations)
 
     def _draws(self, standing: Standing, seen: _Wants, most: _Wants) -> Draws:
         allocations, inventory, off = self._allocations, self._inventory, standing.off
@@ -114,7 +156,7 @@ class Estimator:
         dark = (off & self._server_table.switches.dark) | standing.kept_off
         draw_w = self._server_table.readings["draw_w"]
         failing = self._changes.failing(standing, seen.low_w, allocations.duty > 0, draw_w)
-        if allocations.ledger.state.maintenance is None:
+        if allocations.maintenance is None:
             # One that missed the end of maintenance does not cap itself when it is cut off.
             failing = failing | (self._server_table.spared() & ~off)
         return Draws(
@@ -157,7 +199,7 @@ class Estimator:
         return replace(draws, stop=StopCurve(*(each * servers for each in draws.stop)))
 
     def _envelope(
-        self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats, overhead_w: float
+        self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats
     ) -> Envelope:
         changes, timing = self._changes, self._site.timing
         verified = changes.verified(standing, draws)
@@ -182,9 +224,9 @@ class Estimator:
             verified,
             metered,
             mean_w,
-            self._grants.quiet_since(standing.now) + timing.lease_s + timing.guard_s,
+            self._sightings.quiet_since + timing.lease_s + timing.guard_s,
             *changes.errors_w(standing, self._allocations.unregistered),
-            overhead_w,
+            self._sightings.overhead_w,
         )
 
     def _readings(self, standing: Standing, draws: Draws, verified: Mask) -> tuple[Mask, Floats]:
@@ -214,12 +256,7 @@ class Estimator:
         changes.learn_errors(at, seen_w[at] - np.sign(seen_w[at]) * swing_w, draws.capless)
 
     def _snapshot(
-        self,
-        envelope: Envelope,
-        likely: Draws,
-        measured: Mask,
-        estimate_w: Floats,
-        meter_fault: str | None,
+        self, envelope: Envelope, likely: Draws, measured: Mask, estimate_w: Floats
     ) -> SiteSnapshot:
         server_table, allocations, standing = (
             self._server_table,
@@ -231,13 +268,14 @@ class Estimator:
         runs = (standing.running & ~standing.pausing) | claimable
         booting, lost = allocations.waking & ~switches.dark, off & ~allocations.asleep
         draws, heads = envelope.draws, allocations.units.heads
+        scheduler, offset_s = self._sightings.scheduler, self._sightings.calendar_offset_s
         return SiteSnapshot(
             now=now,
-            calendar_s=self._clock.seconds(now),
+            calendar_s=now + offset_s,
             inventory=self._inventory,
             allocations=allocations,
             units=allocations.units,
-            profiles=self.profiles,
+            profiles=self._profiles,
             draws=draws,
             likely=likely,
             envelope=envelope,
@@ -254,37 +292,38 @@ class Estimator:
                 claimable, server_table.cap_w, np.minimum(server_table.cap_w, standing.cap_w)
             ),
             run=(server_table.run | ~allocations.pausable) & runs,
-            meter_fault=meter_fault,
+            meter_fault=self._sightings.meter_fault,
             estimate_w=estimate_w,
-            hot=self.occupancy.hot(),
+            hot=self._occupancy.hot(server_table.readings),
             returning=allocations.asleep & switches.worth_waiting_for(now),
-            taken=self.occupancy.taken(),
+            taken=self._occupancy.taken(server_table.readings, allocations, scheduler.occupied),
             stays_off=standing.kept_off | (allocations.waking & switches.dark & off),
             switchable=~((switches.unreachable & standing.responsive) | booting | lost)
             & self._inventory.may_sleep,
-            ends_at=np.minimum(allocations.ends_s - self._clock.seconds(0), self.occupancy.ends_at),
-            scheduler_silent=self.occupancy.scheduler_silent(now),
-            unlent_until=self.occupancy.unlent_until(now),
+            ends_at=np.minimum(allocations.ends_s - offset_s, scheduler.ends_at),
+            scheduler_silent=scheduler.is_silent(now),
+            unlent_until=scheduler.unlent_until(now, allocations.has_external),
+            overcount_j=self._changes.take_overcount_j(),
         )
 
-    def _wants(self, measured: Mask, now: LeaseTime) -> tuple[_Wants, _Wants]:
+    def _wants(self, measured: Mask, now: LeaseTime) -> _Learned:
         """As seen, and at most. A job that draws less than declared may only be reading input."""
         allocations = self._allocations
-        units, learned = allocations.units, self._learned
-        if learned is None or learned[1] is not units or now - learned[0] > RELEARN_S:
-            seen_w = self.profiles.want_w(allocations, self._server_table.readings, measured)
-            declared_w = self.profiles.declared_w[allocations.workload[units.heads]]
+        units, learned = allocations.units, self._known.wants
+        if learned is None or learned.units is not units or now - learned.at > RELEARN_S:
+            seen_w = self._profiles.want_w(allocations, self._server_table.readings, measured)
+            declared_w = self._profiles.declared_w[allocations.workload[units.heads]]
             # No cap will hold back a job at full speed if it grows, so it counts at the peak.
             most_w = np.where(allocations.full_speed[units.heads], UNREGISTERED.busy_w, declared_w)
             wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
             warm = now - self._server_table.since > RELEARN_S
-            self._learned = learned = now if warm else LONG_AGO, units, *wants
-        return learned[2:]
+            learned = _Learned(now if warm else LONG_AGO, units, *wants)
+        return learned
 
     def _swinging(self, job_want_w: Floats) -> _Wants:
         """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
         allocations, inventory, units = self._allocations, self._inventory, self._allocations.units
-        swing = self.profiles.swing[allocations.workload[units.heads]]
+        swing = self._profiles.swing[allocations.workload[units.heads]]
         low_w, high_w = (
             np.clip(
                 units.spread(job_want_w * share, np.inf), inventory.idle_w + 1, inventory.peak_w

@@ -43,16 +43,19 @@ class Maintainer:
     def __post_init__(self) -> None:
         self._record: MaintenanceRecord | None = None
         self._serial = 0
-        self._told_in = np.zeros(0, np.uint64)
+        self._told_in = np.zeros(len(self.server_table.readings), np.uint64)
         """By server: the session of the agent that has confirmed the present record."""
         self._asked_at = np.full(len(self.server_table.readings), LONG_AGO)
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        if (record := snapshot.allocations.ledger.state.maintenance) is None:
+        if (record := snapshot.allocations.maintenance) is None:
             if self._record is not None:
                 self._record, self._serial = None, self._serial + 1
             self._tell(self.server_table.spared(), 0.0, snapshot)
             return
+        if record != self._record:
+            self._record, self._serial = record, self._serial + 1
+            self._told_in[:], self._asked_at[:] = 0, LONG_AGO
         now, untold = snapshot.now, self._untold(record, snapshot)
         left_s = self.clock.lease_time(record.until) - now
         if left_s < -aftermath_s(snapshot.inventory) or (record.ended and not untold.any()):
@@ -75,7 +78,7 @@ class Maintainer:
             self._told_in[server] = reply.session
 
     def view(self, snapshot: SiteSnapshot, now: LeaseTime) -> MaintenanceView | None:
-        if (record := snapshot.allocations.ledger.state.maintenance) is None:
+        if (record := snapshot.allocations.maintenance) is None:
             return None
         untold = np.flatnonzero(self._untold(record, snapshot)).tolist()
         names = [snapshot.inventory.names[server] for server in untold[:MOST_NAMED]]
@@ -84,10 +87,7 @@ class Maintainer:
 
     def _untold(self, record: MaintenanceRecord, snapshot: SiteSnapshot) -> Mask:
         """An agent that restarts has forgotten, and so has a server that is off."""
-        if record != self._record:
-            self._record, self._serial = record, self._serial + 1
-            self._told_in = np.zeros(snapshot.inventory.count, np.uint64)
-            self._asked_at = np.full(snapshot.inventory.count, LONG_AGO)
         told = (self._told_in == self.server_table.readings["session"]) & (self._told_in != 0)
+        told &= record == self._record
         untold: Mask = ~(told | snapshot.off | snapshot.allocations.dead)
         return untold

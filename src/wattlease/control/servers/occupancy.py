@@ -1,11 +1,17 @@
 """Load that belongs to no job in the ledger: seen by a meter, or reported by another scheduler."""
 
+from collections.abc import Iterable
+from dataclasses import dataclass
+
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.frozen import freeze
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.state import ServerTable
-from wattlease.model.api import ReportOccupancy
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.job_columns import FrozenAllocations
+from wattlease.control.servers.state import Readings
+from wattlease.model.api import Occupied
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
 
@@ -20,10 +26,46 @@ MISSED_POLLS = 3
 POLL_SLACK_S = 2.0
 
 
+@dataclass(frozen=True, eq=False)
+class SchedulerReport:
+    """What another scheduler's adapter last said of its jobs."""
+
+    poll_s: float | None
+    """How often it reports. None if the site has no such scheduler."""
+    at: LeaseTime
+    occupied: Mask
+    ends_at: Floats
+    """By server: when that scheduler's time limits will have emptied it."""
+
+    @classmethod
+    def of(
+        cls, inventory: Inventory, occupied: Iterable[Occupied] = (), now: LeaseTime = LONG_AGO
+    ) -> "SchedulerReport":
+        index_of, ends_at = inventory.site.index_of, np.full(inventory.count, -NEVER)
+        for each in occupied:
+            at = [index_of[name] for name in each.servers if name in index_of]
+            end = NEVER if each.left_s is None else now + each.left_s
+            ends_at[at] = np.maximum(ends_at[at], end)
+        busy = ends_at > -NEVER
+        return freeze(cls(inventory.scheduler_poll_s, now, busy, np.where(busy, ends_at, NEVER)))
+
+    def is_silent(self, now: LeaseTime) -> bool:
+        return self.poll_s is not None and now - self.at > MISSED_POLLS * self.poll_s + POLL_SLACK_S
+
+    def unlent_until(self, now: LeaseTime, has_external: bool) -> LeaseTime:
+        """Until when a job may run whose time limit nobody could move, were we to slow it."""
+        if not self.is_silent(now):
+            return LONG_AGO
+        if self.at == LONG_AGO:
+            return NEVER if has_external else LONG_AGO
+        return float(self.ends_at[self.ends_at < NEVER].max(initial=LONG_AGO))
+
+
 class Occupancy:
-    def __init__(self, allocations: Allocations, server_table: ServerTable) -> None:
-        self._allocations = allocations
-        self._server_table = server_table
+    """When each server was last seen busy, and whether with a job of ours."""
+
+    def __init__(self, allocations: Allocations, since: LeaseTime) -> None:
+        self._since = since
         self._inventory = inventory = allocations.inventory
         ratings = inventory.site.ratings
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
@@ -37,64 +79,42 @@ class Occupancy:
         self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
-        self._loud_until = np.full(inventory.count, server_table.since + LULL_S)
+        self._loud_until = np.full(inventory.count, since + LULL_S)
         """The last leader may have seen any of them loud just before this one came."""
-        self._reported = np.zeros(inventory.count, bool)
-        self._reported_at = LONG_AGO
-        self.ends_at: Floats = np.full(inventory.count, NEVER)
-        """By server: when the other scheduler's time limits will have emptied it."""
 
-    def hear(self, report: ReportOccupancy, now: LeaseTime) -> None:
-        if report.fault:
-            return
-        index_of = self._inventory.site.index_of
-        self._reported[:], self._reported_at = False, now
-        ends_at = np.full(self._inventory.count, -NEVER)
-        for occupied in report.occupied:
-            at = [index_of[name] for name in occupied.servers if name in index_of]
-            end = NEVER if occupied.left_s is None else now + occupied.left_s
-            self._reported[at], ends_at[at] = True, np.maximum(ends_at[at], end)
-        self.ends_at = np.where(self._reported, ends_at, NEVER)
-
-    def scheduler_silent(self, now: LeaseTime) -> bool:
-        poll_s = self._inventory.scheduler_poll_s
-        return poll_s is not None and now - self._reported_at > MISSED_POLLS * poll_s + POLL_SLACK_S
-
-    def unlent_until(self, now: LeaseTime) -> LeaseTime:
-        """Until when a job may run whose time limit nobody could move, were we to slow it."""
-        if not self.scheduler_silent(now):
-            return LONG_AGO
-        if self._reported_at == LONG_AGO:
-            return NEVER if self._allocations.has_external else LONG_AGO
-        return float(self.ends_at[self.ends_at < NEVER].max(initial=LONG_AGO))
-
-    def hot(self) -> Mask:
+    def hot(self, readings: Readings) -> Mask:
         """The servers whose last reading is above idle, and above what a job leaves behind."""
-        readings = self._server_table.readings
         hot: Mask = np.greater(readings["draw_w"], self._busy_w)
         warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
-        left_at = np.where(self._lately_ours[warm], self._server_table.since, LONG_AGO)
+        left_at = np.where(self._lately_ours[warm], self._since, LONG_AGO)
         hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
         # Other load that has been seen there is not taken for fans while it is quiet.
         hot[warm] |= readings["heard"][warm] < self._busy_until[warm]
         return hot
 
-    def taken(self) -> Mask:
+    def taken(self, readings: Readings, allocations: FrozenAllocations, reported: Mask) -> Mask:
         """The servers that have a job, or so much other load that they must not be given one."""
-        loud = self._reported | (self._server_table.readings["draw_w"] > self._taken_w)
-        loud |= self._server_table.readings["heard"] < self._loud_until
-        ours = (self._allocations.number != 0) | (self._server_table.readings["token"] != 0)
-        return ours | (self._allocations.unregistered & loud)
+        loud = reported | (readings["draw_w"] > self._taken_w)
+        loud |= readings["heard"] < self._loud_until
+        ours = (allocations.number != 0) | (readings["token"] != 0)
+        return ours | (allocations.unregistered & loud)
 
-    def unregistered(self, off: Mask, now: LeaseTime) -> Mask:
-        readings, ratings = self._server_table.readings, self._inventory.site.ratings
-        heard = readings["heard"]
-        ours = (self._allocations.number != 0) | (readings["token"] != 0)
+    def find_unregistered(
+        self,
+        readings: Readings,
+        allocations: Allocations,
+        report: SchedulerReport,
+        off: Mask,
+        now: LeaseTime,
+    ) -> Mask:
+        """The servers that are busy with no job of the ledger's. It notes when they were seen."""
+        ratings, heard = self._inventory.site.ratings, readings["heard"]
+        ours = (allocations.number != 0) | (readings["token"] != 0)
         np.copyto(self._ours_at, now, where=ours)
         vacant = ~ours & ~off
         # A meter goes on showing a job for a moment after it has gone.
         lag_s = ratings.pause_settle_s + ratings.cap_check_s
-        hot = vacant & self.hot() & (heard > self._ours_at + lag_s)
+        hot = vacant & self.hot(readings) & (heard > self._ours_at + lag_s)
         first = np.flatnonzero(hot & (self._first_hot_at == NEVER))
         self._first_hot_at[first] = heard[first]
         # That may be so of one that went before this leader came, so a lull is allowed only later.
@@ -102,10 +122,10 @@ class Occupancy:
         self._busy_until[sure] = heard[sure] + LULL_S
         loud = sure[readings["draw_w"][sure] > self._taken_w[sure]]
         self._loud_until[loud] = heard[loud] + LULL_S
-        reported = self._reported & ((heard == LONG_AGO) | (not self.scheduler_silent(now)))
+        reported = report.occupied & ((heard == LONG_AGO) | (not report.is_silent(now)))
         busy = vacant & ((heard < self._busy_until) | hot | reported)
-        if self._allocations.ledger.state.roll_call:
+        if allocations.ledger.state.roll_call:
             # A restored ledger may lack the job on any server that has not been seen empty.
             unknown = (readings["token"] != 0) | (heard == LONG_AGO)
-            busy |= unknown & (self._allocations.number == 0) & ~off
+            busy |= unknown & (allocations.number == 0) & ~off
         return busy

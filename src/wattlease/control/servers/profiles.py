@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.servers.allocations import Allocations
+from wattlease.control.arrays import Floats, Mask, sum_by
 from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime
@@ -39,7 +39,6 @@ class Profiles:
         self._products = np.zeros(len(self._declared))
         self._squares = np.zeros(len(self._declared))
         self.slowdown = self._declared.copy()
-        self._probed_since = np.full(len(self._declared), NEVER)
 
     def new_span_w(self, workload: int) -> tuple[float, float]:
         """The least and most that a job draws a server, until it has been watched."""
@@ -47,7 +46,7 @@ class Profiles:
         return want_w * (1 - swing), want_w * (1 + swing)
 
     def want_w(
-        self, allocations: Allocations, readings: NDArray[np.void], measured: Mask
+        self, allocations: FrozenAllocations, readings: NDArray[np.void], measured: Mask
     ) -> Floats:
         """Each job's mean draw a server with no cap.
 
@@ -85,7 +84,7 @@ class Profiles:
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
 
     def _telling(
-        self, allocations: Allocations, readings: NDArray[np.void], measured: Mask
+        self, allocations: FrozenAllocations, readings: NDArray[np.void], measured: Mask
     ) -> tuple[Mask, Mask]:
         """The servers that speak for their jobs, and by job whether they have seen a whole swing.
 
@@ -100,15 +99,17 @@ class Profiles:
         ripe = units.tally(watched) > 0
         return watched | (measured & units.servers(~ripe)), ripe
 
-    def probes(self, allocations: Allocations, able: Mask, now: LeaseTime) -> Mask:
+    def probes(
+        self, allocations: FrozenAllocations, able: Mask, probed_since: Floats, now: LeaseTime
+    ) -> Mask:
         """One cheap job of each unmeasured workload, to be capped for a few seconds.
 
         A workload that is declared to suffer much from a cap would never get one, and so the
-        declaration would never be corrected.
+        declaration would never be corrected. This notes in `probed_since` when each workload began.
         """
         units = allocations.units
         probes = np.zeros(units.count, bool)
-        unknown = np.flatnonzero((self._squares == 0) & (now < self._probed_since + PROBE_S))
+        unknown = np.flatnonzero((self._squares == 0) & (now < probed_since + PROBE_S))
         if not len(unknown):
             return probes
         value, workload = (
@@ -119,11 +120,11 @@ class Profiles:
         for kind in unknown:
             if len(rows := np.flatnonzero(able & (workload == kind))):
                 probes[rows[np.argmin(value[rows])]] = True
-                self._probed_since[kind] = min(self._probed_since[kind], now)
+                probed_since[kind] = min(probed_since[kind], now)
         return probes
 
     def learn_slowdown(
-        self, allocations: Allocations, share: Floats, speed: Floats, usable: Mask
+        self, allocations: FrozenAllocations, share: Floats, speed: Floats, usable: Mask
     ) -> None:
         """Fit speed = share ** slowdown for each workload, from one figure a job."""
         chosen = np.flatnonzero(usable & (speed > 0.01) & (share > 0.01) & (share < 0.98))

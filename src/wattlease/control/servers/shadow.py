@@ -35,13 +35,14 @@ class Takeover:
     So a server that has answered in this term has heard, and will cap itself if it is cut off.
     """
 
+    ledger: Ledger
     server_table: ServerTable
     decisions: Decisions
     calm: Callable[[LeaseTime], bool]
     """Whether a new term would cost no commitment any of its time."""
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        inventory, ledger = snapshot.inventory, snapshot.allocations.ledger
+        inventory, ledger = snapshot.inventory, self.ledger
         site, control = inventory.site, inventory.site.control
         if control is None or control.told == control.counted or self in self.decisions:
             return

@@ -1,16 +1,20 @@
-"""The site at one moment. Levels are means, as in `Draws`."""
+"""The view: the site at one moment. Levels are means, as in `Draws`.
+
+It is frozen. Its arrays are read-only, and nothing that it refers to changes afterwards, so it
+gives the same answers later, or in another process.
+"""
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
-from wattlease.control.servers.allocations import Allocations
+from wattlease.control.frozen import derived
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.units import Units
@@ -23,12 +27,12 @@ USABLE = 0.95
 """Of the ramp limit. The rest covers what estimates miss."""
 
 
-@dataclass
+@dataclass(frozen=True, eq=False)
 class SiteSnapshot:
     now: LeaseTime
     calendar_s: float
     inventory: Inventory
-    allocations: Allocations
+    allocations: FrozenAllocations
     units: Units
     profiles: Profiles
     draws: Draws
@@ -68,6 +72,8 @@ class SiteSnapshot:
     scheduler_silent: bool
     unlent_until: LeaseTime
     """While its adapter is silent: the last of the other scheduler's time limits."""
+    overcount_j: Floats
+    """By hall: energy in earlier views that this one shows was not drawn."""
 
     @property
     def ratings(self) -> Ratings:
@@ -109,31 +115,31 @@ class SiteSnapshot:
     def loosest_cap_w(self) -> Floats:
         return self.envelope.loosest_cap_w
 
-    @cached_property
+    @derived
     def has_job(self) -> Mask:
         return self.units.row < self.units.count
 
-    @cached_property
+    @derived
     def staying(self) -> Mask:
         return self.has_job & ~self.allocations.leaving & ~self.allocations.stopping
 
-    @cached_property
+    @derived
     def staying_w(self) -> Floats:
         """Each server's level with nothing held back, once the jobs that are leaving have left."""
         return self.draws.occupied_w(self.inventory.peak_w, self.staying)
 
-    @cached_property
+    @derived
     def controlled(self) -> Mask:
         return self.responsive & self.has_job & ~self.draws.blind
 
-    @cached_property
+    @derived
     def unhindered(self) -> Mask:
         """Its job has shown its own draw, or all that a limit's cap at its usual peak lets it."""
         at_its_peak = (self.cap_w >= self.draws.high_w - 1) & (self.cap_w < self.inventory.peak_w)
         pinned = self.envelope.changes.proved_cap_w <= self.cap_w
         return self.measured | (at_its_peak & pinned & self.verified & self.current)
 
-    @cached_property
+    @derived
     def rested(self) -> Mask:
         """It may be trimmed. Each new cap restarts its agent's check, so trims must be rare."""
         return self.changed_at + 2 * self.ratings.cap_check_s < self.now
@@ -171,7 +177,7 @@ class SiteSnapshot:
         level_w, risks = self.envelope.high(at)
         return level_w, risks.margin_w(self.inventory.within(scope))
 
-    @cached_property
+    @derived
     def pulses(self) -> Pulses:
         """By job: its slices once its orders have landed, under the caps now in force."""
         return self.pulses_under(self.run)
@@ -189,7 +195,7 @@ class SiteSnapshot:
         draws = replace(self.draws, capless=self.draws.capless & (self.flags & STUCK != 0))
         return draws.pulses(self.units, self.cap_w, ~np.where(self.silent, self.top_run, run))
 
-    @cached_property
+    @derived
     def _pulse_cap_w(self) -> Floats:
         settling = self.changed_at + self.ratings.cap_settle_s > self.now
         return np.where(settling, self.inventory.peak_w, self.top_cap_w)
@@ -222,7 +228,7 @@ class SiteSnapshot:
         pulses = self.draws.pulses(self.units, self._pulse_cap_w, settled)
         return max(self.ripple_w(scope), float(pulses.ripple_w(self.jobs_within(scope)).max()))
 
-    @cached_property
+    @derived
     def _ripples_w(self) -> dict[int, float]:
         return {}
 
@@ -230,14 +236,14 @@ class SiteSnapshot:
         """The most that a scope draws then, by acknowledged orders alone."""
         return self.envelope.total_w(self.envelope.high(at), scope)
 
-    @cached_property
+    @derived
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
         return np.where(
             self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w
         )
 
-    @cached_property
+    @derived
     def job_swing_w(self) -> Floats:
         """How far each job swings either side of its level, once its orders have landed."""
         lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
@@ -249,7 +255,7 @@ class SiteSnapshot:
             self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
         )
 
-    @cached_property
+    @derived
     def step_w(self) -> Floats:
         """How far each server can step up by itself. A want that is put too high hides none."""
         swing = self.profiles.swing[self.allocations.workload]
@@ -258,7 +264,7 @@ class SiteSnapshot:
         step_w: Floats = high_w - np.maximum(low_w, self.inventory.idle_w)
         return step_w
 
-    @cached_property
+    @derived
     def slices_room_w(self) -> float:
         """What slices may have of the ramp limit, beside the widest step and one resume."""
         return self.room_beside_w(self.units.sum(self.step_w))
@@ -269,11 +275,11 @@ class SiteSnapshot:
         resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
         return max(USABLE * inventory.site.ramp_mw_per_s * 1e6 - widest_w - resume_w, 0.0)
 
-    @cached_property
+    @derived
     def job_hall(self) -> Ints:
         return self.inventory.hall[self.units.heads]
 
-    @cached_property
+    @derived
     def job_period_s(self) -> Floats:
         return self.profiles.swing_period_s[self.allocations.workload[self.units.heads]]
 

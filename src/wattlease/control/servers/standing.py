@@ -5,8 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.occupancy import Occupancy
+from wattlease.control.servers.job_columns import FrozenAllocations, JobColumns
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -57,32 +56,35 @@ class Standing:
         return self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
 
 
+def found_off(server_table: ServerTable, allocations: JobColumns) -> Mask:
+    off: Mask = server_table.switches.off_at > server_table.readings["heard"]
+    return off | allocations.confirmed_off
+
+
 class Muster:
     def __init__(
-        self, allocations: Allocations, server_table: ServerTable, occupancy: Occupancy
+        self, allocations: FrozenAllocations, server_table: ServerTable, paused_by: Floats
     ) -> None:
-        self._allocations, self._server_table, self._occupancy = (
-            allocations,
-            server_table,
-            occupancy,
-        )
+        """`paused_by` is that of the last `Standing`."""
+        self._allocations, self._server_table = allocations, server_table
         self._inventory = allocations.inventory
         self._timing = self._inventory.site.timing
-        self._paused_by = np.full(self._inventory.count, NEVER)
+        self._paused_by = paused_by
 
     def take(self, now: LeaseTime) -> Standing:
         server_table, allocations, timing = self._server_table, self._allocations, self._timing
         readings = server_table.readings
         heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
         in_term, known = readings["term"] == server_table.term, heard > LONG_AGO
-        off = (server_table.switches.off_at > heard) | allocations.confirmed_off
+        off = found_off(server_table, allocations)
         responsive = in_term & ~off & (heard > now - timing.silent_s)
         responsive &= server_table.owed_since > now - LATE_ANSWER * timing.reach_s
-        allocations.set_unregistered(self._occupancy.unregistered(off, now))
         has_job = allocations.head >= 0
         current = has_job & (readings["token"] == allocations.token)
         pausing = (flags & leases.PAUSING != 0) & current & ~off
-        self._note_pauses(pausing, heard)
+        paused_by = np.where(
+            pausing, np.minimum(self._paused_by, heard + allocations.pause_s), NEVER
+        )
         running = np.where(known, flags & leases.RUN != 0, has_job)
         running = (running | pausing | allocations.unregistered) & ~off
         # An old report of an instance that has since been proved stopped.
@@ -101,8 +103,8 @@ class Muster:
             current=current,
             running=running,
             pausing=pausing,
-            paused_by=self._paused_by,
-            overdue=self._paused_by + timing.renew_s < np.where(responsive, now, heard),
+            paused_by=paused_by,
+            overdue=paused_by + timing.renew_s < np.where(responsive, now, heard),
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
@@ -116,7 +118,7 @@ class Muster:
 
     def _unclaimed(self, current: Mask) -> Mask:
         readings = self._server_table.readings
-        if self._allocations.ledger.state.roll_call is None:
+        if not self._allocations.in_roll_call:
             return np.zeros_like(current)
         launched = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
         unclaimed: Mask = launched & (readings["token"] != 0) & ~current
@@ -128,7 +130,3 @@ class Muster:
         lit_at = np.maximum(switches.on_at[at], heard[at])
         kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._server_table.since)
         return kept_off
-
-    def _note_pauses(self, pausing: Mask, heard: Floats) -> None:
-        due = np.minimum(self._paused_by, heard + self._allocations.pause_s)
-        self._paused_by = np.where(pausing, due, NEVER)

@@ -1,8 +1,10 @@
 """What one leader has heard from each server, and what it has ordered."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.frozen import freeze, thawed
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.shifts import Shifts
 from wattlease.control.servers.switches import SwitchStates
@@ -11,6 +13,8 @@ from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
 
 READING = np.dtype(leases.READING_FIELDS)
+Readings = NDArray[np.void]
+"""Each server's newest report, as a row of `READING`."""
 _WHOLE_ROW = np.dtype((np.void, READING.itemsize))
 
 
@@ -74,15 +78,23 @@ class ServerTable:
         in_term = np.equal(self.readings["term"][servers], self.term)
         return in_term & (self.readings["sequence"][servers] >= self.sequence[servers])
 
-    def reconcile(self, now: LeaseTime) -> None:
-        """Take in acknowledgements, and withdraw the raises that nobody claimed."""
+    def frozen(self) -> "ServerTable":
+        """A copy for a view. It is read-only, so that to give it an order raises."""
+        table = thawed(self)
+        table.switches, table.shifts = freeze(thawed(self.switches)), freeze(thawed(self.shifts))
+        table.tasks = []
+        return freeze(table)
+
+    def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
         self.owed_since[owing[self.acknowledged(owing)]] = NEVER
         rising = np.flatnonzero(self.rise_cap_w)
         spent = self.readings["version"][rising] != self.raise_from[rising]
         over = rising[self.acknowledged(rising) & spent]
         self.rise_cap_w[over] = self.raise_from[over] = 0
-        patience_s = self._timing.reach_s
+
+    def withdraw_unclaimed_raises(self, now: LeaseTime) -> None:
+        rising, patience_s = np.flatnonzero(self.rise_cap_w > 0), self._timing.reach_s
         late = rising[
             (self.raise_from[rising] != 0) & (self.raise_until[rising] + patience_s < now)
         ]

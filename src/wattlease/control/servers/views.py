@@ -6,8 +6,8 @@ from typing import get_args
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases, views
 from wattlease.model.leases import Phase
 
@@ -22,8 +22,8 @@ def caps_in_force_w(snapshot: SiteSnapshot, servers: Ints) -> Floats:
 
 
 class ServerViews:
-    def __init__(self, server_table: ServerTable, snapshot: SiteSnapshot) -> None:
-        self._server_table = server_table
+    def __init__(self, allocations: Allocations, snapshot: SiteSnapshot) -> None:
+        self._allocations, self._server_table = allocations, snapshot.envelope.server_table
         self._inventory = snapshot.inventory
         self.snapshot = snapshot
 
@@ -65,7 +65,7 @@ class ServerViews:
 
     def node(self, index: int) -> views.NodeView:
         server, reading = self._inventory.site.servers[index], self._server_table.readings[index]
-        job, known = self.snapshot.allocations.job_on(index), reading["heard"] > LONG_AGO
+        job, known = self._allocations.job_on(index), reading["heard"] > LONG_AGO
         cap_w = reading["cap_w"]
         if self.snapshot.silent[index]:
             (cap_w,) = caps_in_force_w(self.snapshot, np.array([index]))
@@ -76,7 +76,7 @@ class ServerViews:
             rack=server.rack,
             shadow=bool(self._inventory.shadow[index]),
             state=STATES[self.states[index]],
-            service=self.snapshot.allocations.ledger.state.service.get(server.name) or "in service",
+            service=self._allocations.ledger.state.service.get(server.name) or "in service",
             job=job.id if job else None,
             cap_w=float(cap_w) if known else None,
             draw_w=float(reading["draw_w"]) if known else None,

@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from wattlease_lab.backends.simulated.extra_reads import play_twice
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Outcome, Run
 
@@ -46,14 +47,16 @@ class Totals(Struct):
             self.moved_or_parked += figures.stops.get("moved", 0) + figures.stops.get("parked", 0)
 
 
-def _play(draw: Callable[[int], SimPlan], seed: int) -> Outcome:
-    return Run(draw(seed)).play()
+def _play(draw: Callable[[int], SimPlan], extra_reads: bool, seed: int) -> Outcome:
+    return play_twice(draw(seed)) if extra_reads else Run(draw(seed)).play()
 
 
-def sweep(draw: Callable[[int], SimPlan], seeds: range, jobs: int) -> Iterator[Outcome]:
+def sweep(
+    draw: Callable[[int], SimPlan], seeds: range, jobs: int, extra_reads: bool = False
+) -> Iterator[Outcome]:
     """In the order of the seeds."""
     pool = ProcessPoolExecutor(jobs)
     try:
-        yield from pool.map(partial(_play, draw), seeds)
+        yield from pool.map(partial(_play, draw, extra_reads), seeds)
     finally:
         pool.shutdown(cancel_futures=True)

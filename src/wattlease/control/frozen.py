@@ -1,0 +1,52 @@
+"""Values made of arrays that nobody can write to.
+
+A view of the site is shared by every part of the leader, and may be planned on later or in another
+process. Its arrays are read-only, so that a stray write raises where it happens.
+"""
+
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+
+Value = TypeVar("Value")
+
+
+def freeze(value: Value) -> Value:
+    """Make it read-only, in place: an array, or the arrays that a tuple or an object holds."""
+    if isinstance(value, np.ndarray):
+        value.setflags(write=False)
+        return value
+    for part in value if isinstance(value, tuple) else getattr(value, "__dict__", {}).values():
+        if type(part) is np.ndarray:
+            part.setflags(write=False)
+    return value
+
+
+def alias(value: Value) -> Value:
+    """Another object with the same attributes. This is `copy.copy`, in a fifth of its time."""
+    other = object.__new__(type(value))
+    vars(other).update(vars(value))
+    return other
+
+
+def thawed(value: Value) -> Value:
+    """A copy of an object, with writable copies of its arrays."""
+    other = object.__new__(type(value))
+    vars(other).update(
+        {name: x.copy() if type(x) is np.ndarray else x for name, x in vars(value).items()}
+    )
+    return other
+
+
+class derived(Generic[Value]):
+    """A `cached_property` of a frozen value, whose arrays are read-only too."""
+
+    def __init__(self, work_out: Callable[[Any], Value]) -> None:
+        self._work_out, self.__doc__ = work_out, work_out.__doc__
+
+    def __get__(self, owner: object, kind: type | None = None) -> Value:
+        if owner is None:
+            raise AttributeError(self._work_out.__name__)
+        value = vars(owner)[self._work_out.__name__] = freeze(self._work_out(owner))
+        return value

@@ -1,0 +1,90 @@
+"""The only keeper of what is known about each server."""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.frozen import alias, freeze
+from wattlease.control.servers.allocations import Allocations, Stamp
+from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.occupancy import SchedulerReport
+from wattlease.control.servers.profiles import Profiles
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
+from wattlease.model.api import ReportOccupancy
+from wattlease.model.leases import Phase
+from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
+
+
+class Observer:
+    """Rounds and changes call `observe`. Reads call `view`, and so leave no trace."""
+
+    def __init__(
+        self,
+        allocations: Allocations,
+        server_table: ServerTable,
+        grants: Grants,
+        clock: CalendarClock,
+        estimator_type: type[Estimator] = Estimator,
+    ) -> None:
+        self._allocations, self._server_table = allocations, server_table
+        self._grants, self._clock, self._estimator_type = grants, clock, estimator_type
+        self._known = Knowledge.none(allocations, server_table.since)
+        self._scheduler = SchedulerReport.of(allocations.inventory)
+        self._overcount_j: Floats = np.zeros(allocations.inventory.halls)
+        self.latest: SiteSnapshot | None = None
+        """What `observe` last gave."""
+        self._inputs: tuple[Knowledge, Sightings] | None = None
+        self._shown: tuple[Stamp, SiteSnapshot] | None = None
+
+    def hear_scheduler(self, report: ReportOccupancy, now: LeaseTime) -> None:
+        if not report.fault:
+            self._scheduler = SchedulerReport.of(self._allocations.inventory, report.occupied, now)
+
+    def observe(self, now: LeaseTime, overhead_w: float, meter_fault: str | None) -> SiteSnapshot:
+        """Take in all that has been heard, and keep what it teaches."""
+        table = self._server_table
+        raised_cap_w = table.rise_cap_w.copy()
+        table.take_acknowledgements()
+        table.withdraw_unclaimed_raises(now)
+        heard = table.frozen(), raised_cap_w, self._grants.quiet_since(now), self._scheduler
+        sightings = Sightings(now, self._clock.seconds(0), *heard, overhead_w, meter_fault)
+        # Each server reports once a second, so to fit more often would count a report twice.
+        if self.latest and int(now) != int(self.latest.now):
+            self._known = self._known._replace(profiles=_with_slowdowns_seen(self.latest))
+        self._inputs = self._known, sightings
+        self.latest, self._known = self._estimator_type(*self._inputs, self._allocations).look()
+        self._overcount_j = self._overcount_j + self.latest.overcount_j
+        self._shown = self._allocations.stamp, self.latest
+        return self.latest
+
+    def view(self) -> SiteSnapshot:
+        """The readings that were last observed, with every change that the ledger has had since."""
+        if self._inputs is None or self._shown is None:
+            raise RuntimeError("the leader has not yet observed the site")
+        if (stamp := self._allocations.stamp) != self._shown[0]:
+            self._shown = stamp, self._estimator_type(*self._inputs, self._allocations).look()[0]
+        return self._shown[1]
+
+    def take_overcount_j(self) -> Floats:
+        """By hall: energy in earlier views that later news shows was not drawn."""
+        overcount_j, self._overcount_j = self._overcount_j, np.zeros_like(self._overcount_j)
+        return overcount_j
+
+
+def _with_slowdowns_seen(snapshot: SiteSnapshot) -> Profiles:
+    """Its profiles, corrected by the capped jobs that report their own speed."""
+    units, draws, cap_w = snapshot.units, snapshot.likely, snapshot.envelope.standing.cap_w
+    reported = snapshot.envelope.server_table.readings["speed"][units.heads]
+    if not ((reported > 0) & (cap_w[units.heads] < snapshot.job_want_w)).any():
+        return snapshot.profiles
+    steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
+    sure = units.tally(~steady | (snapshot.phase == Phase.HELD)) == 0
+    # A job goes at the pace of the server that gets the least share of what it wants.
+    wanted_w = (draws.low_w + draws.high_w) / 2 - draws.rest_w
+    share = np.ones(units.count + 1, np.float32)
+    np.minimum.at(share, units.row, (draws.running_w(cap_w) - draws.rest_w) / wanted_w)
+    profiles = alias(snapshot.profiles)
+    profiles.learn_slowdown(snapshot.allocations, share[:-1], reported, sure)
+    return freeze(profiles)
