@@ -8,8 +8,9 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, play, site
-from wattlease.control.power.balance import flips, most_w, release_order
-from wattlease.control.power.planner import Planner
+from wattlease.control import ramp_limit
+from wattlease.control.plan.balance import flips, release_order
+from wattlease.control.plan.planner import Planner
 from wattlease.control.servers.phases import Phases, phases_for
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.traits import traits_of
@@ -103,7 +104,7 @@ def test_jobs_that_are_queued_by_phase_are_released_in_balance(seed):
     for _ in range(len(jobs) // 3):
         order = release_order(pulses, pulses.ripple_w(), SITE)[:10]
         after_w = pulses.ripple_w() - np.cumsum(pulses[order].each_w(), axis=0)
-        assert np.ptp(after_w, axis=1).max(initial=0) <= most_w(SITE)
+        assert np.ptp(after_w, axis=1).max(initial=0) <= ramp_limit.most_ripple_w(SITE)
         pulses = pulses[~np.isin(np.arange(len(pulses.start_s)), order)]
     assert len(pulses.start_s) < len(jobs) / 3, "the rest are released in parts"
 

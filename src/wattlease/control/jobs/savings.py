@@ -10,8 +10,8 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.departures import jobs_in
 from wattlease.control.plan.levels import Levels
+from wattlease.control.plan.planner import Planner
 from wattlease.control.power.lowering import aims_w
-from wattlease.control.power.planner import Planner
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import PARK_FINISH_S, Need
 from wattlease.control.servers.allocations import Allocations

@@ -8,12 +8,13 @@ from dataclasses import replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.power.balance import most_w
-from wattlease.control.power.raising import Raises, rippling
+from wattlease.control.plan.raises import Raises, rippling
+from wattlease.control.ramp_limit import USABLE
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS
-from wattlease.control.servers.snapshot import USABLE, SiteSnapshot
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
@@ -78,7 +79,7 @@ def crowding(
     draws, units, site, at = snapshot.draws, snapshot.units, snapshot.inventory.site, raises.servers
     if not (len(at) and (draws.sliced & ~run & snapshot.responsive).any()):
         return np.zeros(len(at), bool)
-    widest_w = site.ramp_mw_per_s * 1e6 - most_w(site)
+    widest_w = site.ramp_mw_per_s * 1e6 - ramp_limit.most_ripple_w(site)
     wide = units.servers(units.sum(draws.high_w - draws.low_w) > widest_w)
     crowds: Mask = wide[at] & snapshot.run[at] & (raises.cap_w > draws.low_w[at])
     if (first & draws.sliced & ~snapshot.run)[at].any():

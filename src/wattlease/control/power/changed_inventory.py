@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Ints
 from wattlease.control.limits import Limit
 from wattlease.control.power.arrivals import Arrivals
@@ -31,9 +32,10 @@ def schedule_for(site: Site, present: Schedule, ledger: Ledger, clock: CalendarC
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
     allocations = Allocations(Inventory(site, seen.inventory.may_sleep), ledger)
     snapshot, old = _snapshot(allocations, seen, clock), seen.inventory.site
+    quicker = ramp_limit.top_pace_w_per_s(site) / ramp_limit.top_pace_w_per_s(old)
     rates = rates._replace(
         storage_gb_per_s=rates.storage_gb_per_s * site.storage_gb_per_s / old.storage_gb_per_s,
-        ramp_w_per_s=rates.ramp_w_per_s * site.ramp_mw_per_s / old.ramp_mw_per_s,
+        ramp_w_per_s=rates.ramp_w_per_s * quicker,
     )
     arrivals = Arrivals(allocations, seen.now)
     was = present.floor_cache

@@ -2,10 +2,11 @@
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER
+from wattlease.control.plan.balance import flips, too_uneven
 from wattlease.control.plan.levels import Levels
-from wattlease.control.power.balance import flips, tolerated_w, too_uneven
-from wattlease.control.power.planner import SETTLED, Plan, Planner
+from wattlease.control.plan.planner import SETTLED, Plan, Planner
 from wattlease.control.power.shedding import Shed
 from wattlease.control.servers.snapshot import SiteSnapshot
 
@@ -15,7 +16,7 @@ def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) 
     draws, units = snapshot.draws, snapshot.units
     if not (snapshot.run & ~shed.run & draws.sliced).any():
         return
-    allowed_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w)
+    allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
     allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
         return

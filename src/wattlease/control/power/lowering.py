@@ -8,9 +8,9 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import Levels, levels
+from wattlease.control.plan.planner import Plan, Planner
+from wattlease.control.plan.raises import MISJUDGED
 from wattlease.control.power.evening import fill_gaps, hold_back
-from wattlease.control.power.planner import Plan, Planner
-from wattlease.control.power.raising import MISJUDGED
 from wattlease.control.power.shedding import Shed
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot

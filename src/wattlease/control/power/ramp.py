@@ -11,7 +11,7 @@ from math import ceil, sqrt
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
-from wattlease.control.servers.snapshot import USABLE
+from wattlease.control.ramp_limit import USABLE
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 

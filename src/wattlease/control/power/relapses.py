@@ -8,7 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Ints, Mask
-from wattlease.control.power.raising import Raises
+from wattlease.control.plan.raises import Raises
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 SOON_S = 30.0

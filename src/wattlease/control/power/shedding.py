@@ -8,7 +8,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
-from wattlease.control.power.planner import WORTH_AN_ORDER, Plan, Planner
+from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
 from wattlease.control.servers.descent import Descent
 from wattlease.control.servers.envelope import Outlook
 from wattlease.control.servers.snapshot import SiteSnapshot

@@ -4,10 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.plan.balance import release_order
+from wattlease.control.plan.gaps import Ceiling, shifts
 from wattlease.control.plan.levels import Levels
-from wattlease.control.power.balance import most_w, release_order, tolerated_w
-from wattlease.control.power.gaps import Ceiling, shifts
 from wattlease.control.power.ramp import Ramp
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
@@ -60,7 +61,7 @@ class SliceKeeper:
         size_w, room_w = float(np.ptp(pulses.ripple_w())), snapshot.slices_room_w
         stopping = snapshot.allocations.stopping
         able = slicing & ~snapshot.top_run & snapshot.controlled & ~spared & ~stopping
-        if size_w > most_w(snapshot.inventory.site, room_w) and self._shift(
+        if size_w > ramp_limit.most_ripple_w(snapshot.inventory.site, room_w) and self._shift(
             snapshot, pulses, able, wanted, WORTH_A_SHIFT * size_w
         ):
             return True
@@ -116,7 +117,7 @@ class SliceKeeper:
             left_w = max(each.top_w - snapshot.bound_w(each.at, each.limit.scope), 0.0)
             spare_w[each.limit.scope] = min(spare_w.get(each.limit.scope, NEVER), left_w)
         ceilings = {x: _ceiling(snapshot, pulses, x, room_w) for x, room_w in spare_w.items()}
-        aim_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
+        aim_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
         lone = able[units.heads]
         rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()])
         if len(rows):

@@ -2,6 +2,7 @@
 
 from math import sqrt
 
+from wattlease.control import ramp_limit
 from wattlease.control.servers.inventory import Inventory
 
 DEVIATIONS = 4.0
@@ -13,4 +14,4 @@ def release_spread_s(inventory: Inventory) -> float:
     total_w, largest_w = float(rises_w.sum()), float(rises_w.max(initial=0.0))
     # A second with a mean rise of m has a variance of at most m * largest_w. Solve for that mean.
     half = DEVIATIONS / 2 * sqrt(largest_w)
-    return total_w / (sqrt(half**2 + inventory.site.ramp_mw_per_s * 1e6) - half) ** 2
+    return total_w / (sqrt(half**2 + ramp_limit.top_pace_w_per_s(inventory.site)) - half) ** 2

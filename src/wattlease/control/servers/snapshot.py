@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.frozen import derived
@@ -22,9 +23,6 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime, Ratings
-
-USABLE = 0.95
-"""Of the ramp limit. The rest covers what estimates miss."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -273,7 +271,7 @@ class SiteSnapshot:
         inventory = self.inventory
         widest_w = float(job_steps_w.max(initial=self.envelope.server_table.stray_step_w))
         resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
-        return max(USABLE * inventory.site.ramp_mw_per_s * 1e6 - widest_w - resume_w, 0.0)
+        return max(ramp_limit.step_beside_w(inventory.site, widest_w) - resume_w, 0.0)
 
     @derived
     def job_hall(self) -> Ints:

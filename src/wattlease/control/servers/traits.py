@@ -2,9 +2,10 @@
 
 from typing import NamedTuple
 
+from wattlease.control import ramp_limit
 from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
-from wattlease.model.slices import LARGEST_PULSE, pattern_of
+from wattlease.model.slices import pattern_of
 
 
 class Means(NamedTuple):
@@ -49,21 +50,20 @@ LEFT_ALONE = {"full_speed": True, "pausable": False, "movable": False, "parkable
 """The traits of a job that has a server in shadow."""
 
 
-def _least_step(spec: JobSpec, site: Site) -> float:
-    """Its rise from a stop, even under the lowest cap, as a share of the ramp limit."""
+def _least_step_w(spec: JobSpec, site: Site) -> float:
+    """Its rise from a stop, even under the lowest cap."""
     workload = site.workload_named[spec.workload]
     kind = site.type_named[workload.server_type]
-    step_w = spec.servers * (min(kind.min_cap_w, workload.busy_w) - kind.idle_w)
-    return step_w / (site.ramp_mw_per_s * 1e6)
+    return spec.servers * (min(kind.min_cap_w, workload.busy_w) - kind.idle_w)
 
 
 def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
-    return _least_step(spec, site) > LARGEST_PULSE
+    return _least_step_w(spec, site) > ramp_limit.largest_pulse_w(site)
 
 
 def is_too_large_to_stop(spec: JobSpec, site: Site) -> bool:
     """Ranks wait for each other, so a gang comes back in one step however it is resumed."""
-    return _least_step(spec, site) > 1
+    return _least_step_w(spec, site) > ramp_limit.largest_step_w(site)
 
 
 def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest_sum
-from wattlease.control.power.balance import tolerated_w
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.units import Units
@@ -77,7 +77,7 @@ def unfillable(pulses: Pulses, units: Units, snapshot: SiteSnapshot, room_w: flo
     if not (cut_off and len(rows)):
         return left_out
     lone_w = float(pulses.height_w[lone].sum())
-    deepest_w = lone_w + room_w - tolerated_w(site, room_w)
+    deepest_w = lone_w + room_w - ramp_limit.tolerated_ripple_w(site, room_w)
     if largest_sum(units.spread(pulses.height_w / units.size), cut_off) <= deepest_w:
         return left_out
     # No gap is deeper than all the slices that run at one moment.

@@ -6,14 +6,11 @@ group, so these bend the choice of jobs, as little as they can. Ripples are size
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, enough
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.model.site import Site
 
-TOLERATED = 0.3
-"""A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
-MOST = 0.5
-"""No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
 A_ROUND = 0.5
 """Slices of this share of the ramp limit are as many as one round is likely to release."""
 SAME_PEAK = 0.02
@@ -26,21 +23,14 @@ LOOK_AHEAD = 200
 """Of jobs in their own order, in each pass. Most passes end well before that."""
 
 
-def tolerated_w(site: Site, room_w: float = NEVER) -> float:
-    """`room_w` is what other rises leave of the ramp limit."""
-    return min(TOLERATED * site.ramp_mw_per_s * 1e6, room_w)
-
-
-def most_w(site: Site, room_w: float = NEVER) -> float:
-    return min(MOST * site.ramp_mw_per_s * 1e6, room_w)
-
-
 def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site, room_w: float = NEVER) -> Mask:
     """Which of these pulses to leave out of a ripple that is too large. Jobs' ends can do that."""
     # However even a group of slices is, the last one to be released rises alone.
     if (tall := pulses.height_w > room_w).any():
         ripple_w = ripple_w - pulses.ripple_w(tall)
-    return tall | flips(pulses, ~tall, ripple_w, np.where(tall, NEVER, 1.0), most_w(site, room_w))
+    return tall | flips(
+        pulses, ~tall, ripple_w, np.where(tall, NEVER, 1.0), ramp_limit.most_ripple_w(site, room_w)
+    )
 
 
 def flips(pulses: Pulses, sliced: Mask, ripple_w: Floats, cost: Floats, allowed_w: float) -> Mask:
@@ -86,7 +76,7 @@ def release_order(
     """
     order: list[int] = []
     waiting = np.ones(len(pulses.height_w), bool)
-    round_w = A_ROUND * site.ramp_mw_per_s * 1e6
+    round_w = A_ROUND * ramp_limit.largest_step_w(site)
     for _ in range(PASSES):
         if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
             break
@@ -104,14 +94,16 @@ def _next_released(
     ahead, size_w = np.flatnonzero(waiting)[:LOOK_AHEAD], float(np.ptp(ripple_w))
     each_w = pulses[ahead].each_w()
     sizes_w = np.ptp(ripple_w - np.cumsum(each_w, axis=0), axis=1)
-    if count := _first(sizes_w > max(tolerated_w(site, room_w), size_w)):
+    if count := _first(sizes_w > max(ramp_limit.tolerated_ripple_w(site, room_w), size_w)):
         return ahead[:count]
     sign = np.full(len(waiting), -1.0)
     rows, after_w = _evening(pulses, sign, ripple_w, np.where(waiting, 1, NEVER))
-    if count := _first(np.ptp(after_w, axis=1) > max(most_w(site, room_w), size_w)):
+    if count := _first(
+        np.ptp(after_w, axis=1) > max(ramp_limit.most_ripple_w(site, room_w), size_w)
+    ):
         return rows[:count]
     alone_w = np.ptp(ripple_w - each_w, axis=1)
-    return ahead[alone_w <= max(most_w(site, room_w), must * alone_w.min())][:1]
+    return ahead[alone_w <= max(ramp_limit.most_ripple_w(site, room_w), must * alone_w.min())][:1]
 
 
 def _evening(pulses: Pulses, sign: Floats, ripple_w: Floats, cost: Floats) -> tuple[Ints, Floats]:

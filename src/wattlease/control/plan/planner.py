@@ -11,9 +11,10 @@ from functools import cached_property
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, sum_by
-from wattlease.control.power.balance import flips, tolerated_w
-from wattlease.control.power.gaps import unsliceable
+from wattlease.control.plan.balance import flips
+from wattlease.control.plan.gaps import unsliceable
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S
@@ -189,7 +190,7 @@ class Planner:
         cost = np.abs(job_price - self.pause_price) + STICKINESS
         cost = np.where(free, cost * np.where(paused == self._was_paused, 1, SETTLED), NEVER)
         ripple_w = pulses.ripple_w(paused) + unheard.ripple_w()
-        allowed_w = tolerated_w(snapshot.inventory.site, snapshot.slices_room_w)
+        allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
         return flips(pulses, paused, ripple_w, cost, allowed_w)
 
     @cached_property

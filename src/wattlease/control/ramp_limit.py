@@ -1,0 +1,60 @@
+"""The site's ramp limit, which the leader reads here and nowhere else.
+
+The book in `control/ramp` grants every rise against these windows. The other functions say how
+large a claim the book can ever grant, so that planning and admission lower only what it can bring
+back: a gang that is frozen returns in one step, and slices leave a ripple for as long as they last.
+"""
+
+from typing import NamedTuple
+
+from wattlease.model.site import Site
+from wattlease.model.slices import LARGEST_PULSE
+from wattlease.model.timing import NEVER
+
+USABLE = 0.95
+"""Of the ramp limit. The rest covers what estimates miss."""
+TOLERATED_RIPPLE = 0.3
+"""A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
+MOST_RIPPLE = 0.5
+"""No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
+
+
+class RampWindow(NamedTuple):
+    """Power may rise by at most `limit_w` within any stretch of `span_s`."""
+
+    span_s: float
+    limit_w: float
+
+
+def windows(site: Site) -> tuple[RampWindow, ...]:
+    """The site's limits, each of which gets a page of the book. The first is for one second."""
+    return (RampWindow(1.0, site.ramp_mw_per_s * 1e6),)
+
+
+def top_pace_w_per_s(site: Site) -> float:
+    """No run of rises keeps up more than this."""
+    return min(limit_w / span_s for span_s, limit_w in windows(site))
+
+
+def largest_step_w(site: Site) -> float:
+    """The most that can come back at once, if nothing else rises."""
+    return min(window.limit_w for window in windows(site))
+
+
+def largest_pulse_w(site: Site) -> float:
+    """The most that one job's slice may rise by."""
+    return LARGEST_PULSE * largest_step_w(site)
+
+
+def step_beside_w(site: Site, taken_w: float) -> float:
+    """The step that is left room for, with slack, when other rises have taken this much."""
+    return USABLE * largest_step_w(site) - taken_w
+
+
+def tolerated_ripple_w(site: Site, room_w: float = NEVER) -> float:
+    """From trough to peak. `room_w` is what other rises leave of the limit."""
+    return min(TOLERATED_RIPPLE * largest_step_w(site), room_w)
+
+
+def most_ripple_w(site: Site, room_w: float = NEVER) -> float:
+    return min(MOST_RIPPLE * largest_step_w(site), room_w)
