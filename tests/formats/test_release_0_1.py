@@ -17,8 +17,8 @@ from tests.formats.plain import differences, plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.control.copies.papers import JobPaper
-from wattlease.control.events.amending import refusal_of
 from wattlease.daemons.controller import ControllerDaemon as Controller
+from wattlease.ledger.amending import refusal_of
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence

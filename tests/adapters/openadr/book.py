@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from tests.adapters.openadr.grid import now
 from tests.api.fakes import NO_LEADER, canned
 from wattlease.api import ApiError
-from wattlease.control.events.amending import amended, asks_more
-from wattlease.control.events.views import event_view_at
+from wattlease.ledger.amending import amended, asks_more
+from wattlease.ledger.event_views import event_view_at
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.site import Server, Site

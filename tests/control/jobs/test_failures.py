@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import DAY_S, LiveSite
-from wattlease.control.requests.privacy import HIDDEN
 from wattlease.model import api
+from wattlease.model.privacy import HIDDEN
 from wattlease_lab.scenario.schema import JobGroup
 
 JOB = "job-1"

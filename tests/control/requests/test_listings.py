@@ -7,10 +7,9 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from wattlease.client.paging import collect
-from wattlease.control.events.amending import amended
-from wattlease.control.events.views import TERMS_A_PAGE
-from wattlease.control.requests.status import LISTED_EVENTS, RECENT_EVENTS
 from wattlease.ledger import job_book
+from wattlease.ledger.amending import amended
+from wattlease.ledger.event_views import LISTED_EVENTS, RECENT_EVENTS, TERMS_A_PAGE
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api
 

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from wattlease.control.requests.spelling import stored_id
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
+from wattlease.model.names import stored_id
 from wattlease.model.reserves import ReserveRequest
 
 ONE, TWO = (unicodedata.normalize(form, "Süd") for form in ("NFC", "NFD"))

@@ -1,6 +1,5 @@
 """Gives the names in a request the spellings that the log has. See `wattlease.model.names`."""
 
-import unicodedata
 from collections.abc import Container, Iterable
 from typing import TypeVar
 
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 
 from wattlease.ledger.state import Ledger
 from wattlease.model import api
-from wattlease.model.names import Spellings, composed
+from wattlease.model.names import Spellings, stored_id
 from wattlease.model.site import Site
 
 _NAMES = ("id", "hall", "rack", "workload")
@@ -31,16 +30,6 @@ def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
         promises = {*state.events, *state.reserves}
         request = replace(request, breaking=tuple(stored_id(x, promises) for x in request.breaking))
     return _respelled(request, site, ids)
-
-
-def stored_id(name: str, stored: Container[str]) -> str:
-    """A new id is stored composed, so that finding it again takes no search.
-
-    The few letters that composing makes longer stay as they are, or an id could outgrow its bound.
-    """
-    plain = composed(name)
-    spellings = name, plain, unicodedata.normalize("NFD", name)
-    return next(filter(stored.__contains__, spellings), plain if len(plain) <= len(name) else name)
 
 
 def placed_as_in(old: Site, new: Site) -> Site:

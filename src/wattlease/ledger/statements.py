@@ -3,8 +3,8 @@
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 
-from wattlease.control.events.views import verdict_of
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
+from wattlease.ledger.event_views import verdict_of
 from wattlease.ledger.figures import counted_from_w, figures_of
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
