@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from wattlease_lab.plant.board import SimLaunch
 from wattlease_lab.plant.hardware import FIRST_CHECKPOINT, Hardware, Program, SpreadPart
 from wattlease_lab.plant.physics import Columns, Flags, Reals
-from wattlease_lab.plant.record import Line, Why
+from wattlease_lab.plant.record import Line, PartialJob, Why
 from wattlease_lab.plant.stalls import Edges, Stalls
 
 Holders = Callable[[int, int, int], Sequence[str]]
@@ -74,6 +74,12 @@ class SimInstances:
         """By unfinished job: its newest acknowledged checkpoint, and how many ranks it has."""
         self.spread_parts: dict[int, SpreadPart] = {}
         """By the job number under which each part is registered."""
+        self.partial: dict[int, list[tuple[float, bool]]] = {}
+        """By job that also runs on other plants: its stops and resumes here, not yet taken.
+
+        Only the merged record can tell how much such a job works.
+        """
+        self._partial_rows: dict[int, int] = {}
         self.lines: list[Line] = []
 
     def on(self, column: int) -> SimInstance | None:
@@ -108,6 +114,8 @@ class SimInstances:
         self._stalls.reset(row, Program() if launch.steps else self.program(launch))
         self.progress_s[row] = progress_s
         self._value[row] = value = launch.weight * launch.servers
+        if launch.job in self.partial:
+            self._value[row], self._partial_rows[row] = 0.0, launch.job
         if launch.job not in self._values:
             self._values[launch.job] = value
             self.work_full += value
@@ -170,6 +178,7 @@ class SimInstances:
             del self._live[launch.job, launch.token]
         del self._by_row[row]
         self.stepping.pop(row, None)
+        self._partial_rows.pop(row, None)
         self._end_s[row] = np.inf
         self._free.append(row)
         if instance.why == "done":
@@ -209,6 +218,18 @@ class SimInstances:
             for rows, stopped, at in self._stalls.gang_edges(*edges):
                 self._work(rows, at)
                 self._stalls.follow(rows, stopped, at)
+                for row, job in self._partial_rows.items():
+                    own = rows == row
+                    self.partial[job] += zip(at[own].tolist(), stopped[own].tolist(), strict=True)
+
+    def take_partial(self, t_s: float, calendar_ahead_s: float) -> list[PartialJob]:
+        taken = []
+        for row, job in self._partial_rows.items():
+            edges = [(at + calendar_ahead_s, stopped) for at, stopped in self.partial[job]]
+            self.partial[job].clear()
+            speed = float(self._free_speed[row])
+            taken.append(PartialJob(t_s, self._by_row[row].launch.job_id, speed, edges))
+        return taken
 
     def _work(self, rows: Columns | slice, until: Reals | float) -> None:
         worked_to = self._worked_to[rows]

@@ -38,6 +38,17 @@ class MeterSample(Struct, gc=False):
         )
 
 
+class PartialJob(Struct, array_like=True):
+    """One step of a plant's own servers of a job that also runs on other plants."""
+
+    t_s: float
+    job: str
+    speed: float
+    """Its slowest server's, while none is stopped."""
+    edges: list[tuple[float, bool]]
+    """When its first server stopped (True) or its last one resumed, in seconds since 1970."""
+
+
 def meter_header(halls: int) -> str:
     return ",".join([*MeterSample.__struct_fields__[:-1], *(f"hall{n}_w" for n in range(halls))])
 

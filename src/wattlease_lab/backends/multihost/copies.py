@@ -74,9 +74,13 @@ class DiskMonitor:
 class Holdings:
     """A copy is held from the last look that missed it until the first that misses it again."""
 
-    def __init__(self, looks: Mapping[str, Iterable[Listed]]) -> None:
+    def __init__(
+        self, looks: Mapping[str, Iterable[Listed]], machine_of: Mapping[str, str] | None = None
+    ) -> None:
+        """`looks` are by store. Two copies on stores of the same machine count as one."""
         self._spans: defaultdict[Key, list[tuple[str, float, float]]] = defaultdict(list)
-        for machine, own in looks.items():
+        for store, own in looks.items():
+            machine = machine_of[store] if machine_of else store
             for key, from_s, until_s in _spans(own):
                 self._spans[key].append((machine, from_s, until_s))
 

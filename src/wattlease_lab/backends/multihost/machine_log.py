@@ -36,12 +36,13 @@ class Began(_LogLine, tag="began"):
 
 
 class Listed(_LogLine, tag="listed"):
-    """How the intact copies on the machine's store have changed since the look at `since_s`."""
+    """How the intact copies on one of its stores have changed since the look at `since_s`."""
 
     since_s: float | None
     """None for the first look after a start, which lists every copy."""
     added: list[Key]
     removed: list[Key]
+    store: str = ""
 
 
 class Logged(_LogLine, tag="logged"):

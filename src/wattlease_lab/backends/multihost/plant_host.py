@@ -4,6 +4,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import cast
 
+import msgspec
+from msgspec.structs import replace
+
 from wattlease_lab.backends.local import plant_host, plant_orders
 from wattlease_lab.backends.multihost import copies, draws
 from wattlease_lab.backends.multihost.blueprint import BuildHalls
@@ -17,9 +20,20 @@ class HallsHost(plant_host.PlantHost):
         order, hardware = cast(BuildHalls, build), genesis.hardware()
         shape = hardware.shape(order.halls)
         self._draws_file = Path(order.draws_file)
+        self._partial_jobs_file = Path(order.partial_jobs_file)
+        self._partial_jobs_file.touch()
         self._own = slice(shape.servers[0], shape.servers[-1] + 1) if shape.servers else None
         board = self._make_board(shape)
         return Plant(board, hardware, genesis.running, copies.defer, self._zero, order.halls)
+
+    def _step(self, now: float) -> None:
+        super()._step(now)
+        # From before time 0 too, since a job can time out while its stop is being measured.
+        jobs = [job for job in self._plant.take_partial_jobs() if job.edges or self._recorder]
+        if jobs:
+            early = [replace(job, t_s=0.0) for job in jobs]
+            with self._partial_jobs_file.open("ab") as file:
+                file.write(msgspec.json.Encoder().encode_lines(jobs if self._recorder else early))
 
     def _look(self, sample: MeterSample) -> list[object]:
         if self._recorder is not None and self._own is not None:

@@ -10,12 +10,17 @@ from msgspec.structs import replace
 from wattlease.model.site import Site
 from wattlease_lab import record
 from wattlease_lab.backends.multihost import draws
-from wattlease_lab.backends.multihost.host import DRAWS_SUFFIX, METER_SUFFIX, PLANT_SUFFIX
+from wattlease_lab.backends.multihost.host import (
+    DRAWS_SUFFIX,
+    METER_SUFFIX,
+    PARTIAL_SUFFIX,
+    PLANT_SUFFIX,
+)
 from wattlease_lab.backends.multihost.layout import Machine, SpreadError
 from wattlease_lab.backends.multihost.machine_log import Began, MachineRun
 from wattlease_lab.backends.multihost.outside import DOWN_KINDS
 from wattlease_lab.faults.leaseless import LeaseMonitor
-from wattlease_lab.plant.record import MeterSample, merge_samples
+from wattlease_lab.plant.record import MeterSample, PartialJob, merge_samples
 
 _DOWN_KINDS = {"kill", "pause", "cut", "wipe", "rollback", "crash", *DOWN_KINDS}
 
@@ -41,6 +46,13 @@ class PlantRecord:
         sums = len(record.METER_COLUMNS)
         return [msgspec.convert(_named(row, sums), MeterSample) for row in self.meter.rows.tolist()]
 
+    def partial_jobs(self) -> list[PartialJob]:
+        path = self._path.with_suffix(PARTIAL_SUFFIX)
+        try:
+            return msgspec.json.Decoder(PartialJob).decode_lines(path.read_bytes())
+        except (OSError, msgspec.DecodeError) as error:
+            raise record.RecordError(f"{path}: {error}") from error
+
     def lease_audits(self, site: Site, faults: Sequence[record.FaultLine]) -> Iterator[record.Line]:
         """`faults` are every machine's, in order."""
         watch, own = LeaseMonitor(site), self.machine.servers(site)
@@ -64,8 +76,10 @@ def _named(row: list[float], sums: int) -> dict[str, object]:
     return dict(zip(MeterSample.__struct_fields__, [*row[:4], *counts, row[sums:]], strict=True))
 
 
-def site_meter(plants: Sequence[PlantRecord], end_s: float) -> record.MeterTrace:
-    lines = [msgspec.to_builtins(line) for plant in plants for line in plant.lines]
+def site_meter(
+    plants: Sequence[PlantRecord], history: Iterable[record.Line], end_s: float
+) -> record.MeterTrace:
+    lines = [msgspec.to_builtins(line) for line in history]
     samples = merge_samples([plant.samples() for plant in plants], lines)
     return record.MeterTrace.from_rows(
         [sample.values() for sample in samples if sample.t_s <= end_s]

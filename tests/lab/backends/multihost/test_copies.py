@@ -26,6 +26,11 @@ def test_an_acknowledgement_names_the_machines_of_its_least_copied_shard() -> No
     assert holders(a=WRITTEN, b=[EMPTY, Listed(9.1, 9.0, RANKS[:1], [])]) == ["a"]
 
 
+def test_two_stores_on_one_machine_hold_one_copy() -> None:
+    holdings = Holdings({"s0": WRITTEN, "s1": WRITTEN, "s2": []}, {"s0": "a", "s1": "a", "s2": "b"})
+    assert holdings.holders(7, 2, 2, 10) == ["a"]
+
+
 def test_a_copy_that_came_after_the_acknowledgement_does_not_count() -> None:
     assert holders(a=WRITTEN, b=[EMPTY, Listed(10.2, 10.1, RANKS, [])]) == ["a"]
 

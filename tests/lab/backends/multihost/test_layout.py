@@ -29,6 +29,11 @@ def test_the_site_file_has_each_machines_addresses(tmp_path: Path) -> None:
     assert [len(machine.servers(site)) for machine in LAYOUT.machines] == [64, 0, 32]
 
 
+def test_each_of_a_machines_stores_has_its_own_port() -> None:
+    site = MachineLayout((A, replace(B, stores=(1, 2)), replace(C, stores=()))).place(SITE)
+    assert [store.address for store in site.stores[1:]] == ["b.example:9003", "b.example:9004"]
+
+
 def test_a_prepared_folder_is_never_overwritten(tmp_path: Path) -> None:
     prepare(SCENARIO, LAYOUT, 1, tmp_path)
     with pytest.raises(SpreadError, match="not empty"):
@@ -42,7 +47,6 @@ def test_a_prepared_folder_is_never_overwritten(tmp_path: Path) -> None:
         ((A, B, replace(C, controllers=(0,))), "number 0 of the controllers is on 2 machines"),
         ((A, B, replace(C, halls=(2, 3))), "halls are 0 to 2, and not 3"),
         ((A, B, replace(C, name="a")), "2 machines are named 'a'"),
-        ((A, replace(B, stores=(1, 2)), replace(C, stores=())), "b has two stores"),
         ((replace(A, halls=(0, 2)), B, replace(C, halls=(1,))), "consecutive"),
     ],
 )

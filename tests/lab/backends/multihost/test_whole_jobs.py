@@ -1,0 +1,50 @@
+"""A spread job on a plant for each hall, put together again, against the same job on one plant."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from tests.lab.plant.test_spread_jobs import ITS_SERVERS, SpreadSite
+from wattlease_lab.backends.multihost.whole_jobs import WholeJobs
+from wattlease_lab.plant.board import Board
+from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.server import PlantServer
+from wattlease_lab.record import parse_line
+
+START = 1_900_000_000
+T_S = np.arange(1, 800) * 0.024
+
+
+def play(genesis, halls, apart_s):
+    """One server of hall 0 is capped, and after 3 s the job is sliced, in hall 2 `apart_s` late."""
+    hardware, now, rates, partial = genesis.hardware(), 0.0, [], []
+    board = Board.create(hardware.shape(halls), 0, calendar_s=START)
+    plant = Plant(board, hardware, genesis.running, lambda *_: (), 0, halls)
+    plant.begin(0)
+    servers = {
+        n: PlantServer(board, n, lambda: now, Random(2), None) for n in ITS_SERVERS if board.has(n)
+    }
+    if 0 in servers:
+        servers[0].set_cap(400)
+    for step, now in enumerate(T_S.tolist()):
+        for index, server in servers.items() if step == 125 else ():
+            server.shift(apart_s * (index > 10))
+            server.pause()
+        rates.append(plant.step(now).work_rate)
+        partial += plant.take_partial_jobs()
+    return rates, partial, [parse_line(line) for line in plant.take_lines()]
+
+
+@pytest.mark.parametrize(("apart_s", "lines"), [(0.0, 1), (0.1, 1), (1.1, 2)])
+def test_the_parts_give_the_work_and_the_timeout_of_the_whole(apart_s, lines):
+    genesis = SpreadSite("true_timeout_s = 5", pause="default").genesis
+    true_rates, _, true_lines = play(genesis, None, apart_s)
+    rates, partial, histories = zip(*(play(genesis, [x], apart_s) for x in "012"), strict=True)
+    jobs = WholeJobs(genesis.running, genesis.hardware(), partial, START)
+    assert np.sum(rates, 0) + jobs.work_rate(T_S) == pytest.approx(true_rates)
+    start, *stops = jobs.history((line for history in histories for line in history), T_S)
+    assert (start, len(true_lines)) == (true_lines[0], lines)
+    assert [(x.t_s, x.why) for x in stops] == [
+        (pytest.approx(x.t_s), x.why) for x in true_lines[1:]
+    ]
