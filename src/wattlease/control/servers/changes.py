@@ -22,6 +22,8 @@ FAILURE_S = 60.0
 """An ignored command looks like a stuck cap, so one failure is held against a server this long."""
 FROZEN_S = 30.0
 """A meter that is rated with noise does not repeat one value under a running job for this long."""
+SLOW_METER_S = 1.0
+"""A meter may lag by this much more than its rating, and still void no offer."""
 FAR_ABOVE = 1.05
 """A server that is first seen this far over its level is carrying out another leader's order."""
 
@@ -170,10 +172,21 @@ class Changes:
     def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:
         """`seen_w`: how far each of these is from its level."""
         samples = np.minimum(self._error_samples[servers] + 1, ERROR_SAMPLES)
-        self._error_samples[servers] = samples
+        # The next reading replaces one that may be from before a stop, and is not averaged with it.
+        self._error_samples[servers] = samples * self._shows_what_lasts(servers)
         self._error_w[servers] += (seen_w - self._error_w[servers]) / samples
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         self._error_w[capless] = self._error_samples[capless] = 0
+
+    def _shows_what_lasts(self, servers: Ints | slice) -> Mask:
+        """False if its job has only just stopped, so that a slow meter's last reading may show it.
+
+        Such a reading counts against a limit at once. But it is no evidence yet of a draw that
+        will last until a deadline, so it raises no floor.
+        """
+        shown_s = self._ratings.pause_settle_s + self._ratings.meter_lag_s + SLOW_METER_S
+        stopped = ~self._running[servers] & ~self.trimmed[servers]
+        return ~stopped | (self._sampled_at[servers] > self.at[servers] + shown_s)
 
     def errors_w(self, standing: Standing, stray: Mask) -> tuple[Floats, Floats]:
         """By hall: what meters show beyond the levels, and the part of it on stopped servers.
@@ -184,7 +197,8 @@ class Changes:
         all_w = by_hall(error_w)
         if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
             all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        return np.maximum(all_w, 0), by_hall(error_w * ~standing.running)
+        at_rest = ~standing.running & self._shows_what_lasts(slice(None))
+        return np.maximum(all_w, 0), by_hall(error_w * at_rest)
 
     def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:
         """Readings are a second old, so a server that is changing is placed by the model."""
