@@ -17,7 +17,7 @@ def site():
 def test_a_list_too_long_for_one_entry_is_logged_in_several(site):
     names, done = [f"{number:0200}" for number in range(2 * ENTRY_BYTES // 300)], []
     change = entries.SleepChanged(names, "off")
-    assert site.leader.core.leader.decisions.append(change, "", lambda: done.append(True))
+    assert site.leader.core._append(change, "", lambda: done.append(True))
     site.world.run_for(1)
     assert done == [True]
     assert site.follower.core.ledger.state.asleep.keys() >= set(names)
@@ -25,14 +25,14 @@ def test_a_list_too_long_for_one_entry_is_logged_in_several(site):
 
 def test_any_other_entry_that_large_is_refused(site):
     leader = site.leader
-    assert not leader.core.leader.decisions.append(entries.Noted("x" * ENTRY_BYTES, ""), "", print)
+    assert not leader.core._append(entries.Noted("x" * ENTRY_BYTES, ""), "", print)
     assert site.ask(api.GetStatus())["leader"] == leader.name
 
 
 def test_an_error_in_an_answer_after_its_commit_is_only_logged(site):
     leader, logged = site.leader, []
     leader.log = lambda event, **_: logged.append(event)
-    assert leader.core.leader.decisions.append(entries.Noted("noted", ""), "client", lambda: 1 / 0)
+    assert leader.core._append(entries.Noted("noted", ""), "client", lambda: 1 / 0)
     site.world.run_for(1)
     assert REQUEST_CRASHED in logged
     assert (site.leader, site.audit()) == (leader, ["noted"])

@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, replace
 
-from wattlease.control.arrays import LONG_AGO
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 BASELINE_S = 10.0
 MOST_GOVERNED = 4
+LimitId = tuple[str, int, int]
 
 
 def lead_s(timing: Timing, ratings: Ratings) -> float:
@@ -37,8 +37,8 @@ class Limit:
     start: LeaseTime
     due: LeaseTime
     end: LeaseTime
-    waits_until: LeaseTime = LONG_AGO
-    """It is within its lead, but to shed before this is needless."""
+    part: int = 0
+    """Its place among the parts of its window, counted from the last."""
     credit_j: float = 0.0
     """The energy by which the window so far has been under the aim."""
     slack_w: float | None = None
@@ -56,6 +56,11 @@ class Limit:
     def key(self) -> tuple[str, float]:
         """The same in two schedules, for the same part of an event."""
         return self.id, round(self.due, 1)
+
+    @property
+    def identity(self) -> LimitId:
+        """It stays the same when the calendar moves, and names the limit's running state."""
+        return self.id, self.revision, self.part
 
     def covers(self, hall: int) -> bool:
         return self.scope in (WHOLE_SITE, hall)

@@ -151,6 +151,10 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
     def _sample(self, now: LeaseTime) -> wire.ClockSample:
         return wire.ClockSample(self._host.calendar().timestamp(), self.release.build)
 
+    def _drain_leader(self, now: LeaseTime) -> None:
+        """Carry out what the leader's last steps have asked for, if it gives that as values."""
+        return
+
     def _unfitness(self) -> str | None:
         """Why this member cannot lead, if it cannot."""
         return None
@@ -366,6 +370,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
     def _advance(self, now: LeaseTime) -> None:
         """Carry out the log's effects, until they cause no more."""
         while True:
+            self._drain_leader(now)
             effects = self.node.drain(now)
             for write in effects.writes:
                 self._host.write(write)

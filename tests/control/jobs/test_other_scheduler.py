@@ -1,5 +1,6 @@
 """A site whose jobs another scheduler starts."""
 
+import dataclasses
 from dataclasses import replace
 from datetime import timedelta
 
@@ -308,7 +309,7 @@ def test_an_event_that_starts_now_does_not_wait_for_a_start_that_rounding_put_ah
     assert live.ask(EVENT).result == "accepted"
     [limit] = live.leader.commitments.of("event")
     snapshot = live.snapshot()
-    limit.start = snapshot.now + 1e-6
+    live.leader.commitments.near = [dataclasses.replace(limit, start=snapshot.now + 1e-6)]
     live.leader.events.time_shedding(snapshot)
-    assert limit.waits_until <= snapshot.now
+    assert live.leader.commitments.waits_until(limit) <= snapshot.now
     assert not any_start_is_granted(live)

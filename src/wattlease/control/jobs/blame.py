@@ -8,7 +8,7 @@ from datetime import datetime, timedelta
 
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.decisions import Decisions
-from wattlease.control.host import Host
+from wattlease.control.outbox import Outbox
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import ServiceChanged
@@ -43,7 +43,7 @@ class Blames:
     allocations: Allocations
     decisions: Decisions
     clock: CalendarClock
-    host: Host
+    outbox: Outbox
 
     def __post_init__(self) -> None:
         self._state = self.allocations.ledger.state
@@ -75,7 +75,7 @@ class Blames:
             suspicions = self._standing(server, snapshot, at)
             if suspicions and (new := self._verdict(server, suspicions, snapshot, at, blamed)):
                 name = self.allocations.inventory.names[server]
-                self.host.log("server blamed", server=name, why=new.why)
+                self.outbox.log("server blamed", server=name, why=new.why)
                 self.decisions.decide(name, ServiceChanged(name, "faulty", new))
                 blamed += 1
 

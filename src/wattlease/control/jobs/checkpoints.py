@@ -9,7 +9,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.host import Host
+from wattlease.control.outbox import Outbox
 from wattlease.control.power.governor import Governor
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
@@ -89,7 +89,7 @@ class Checkpoints:
     governor: Governor
     decisions: Decisions
     clock: CalendarClock
-    host: Host
+    outbox: Outbox
 
     def __post_init__(self) -> None:
         self._number = first_number(self.server_table.term)
@@ -313,7 +313,12 @@ class Checkpoints:
         progress_s = min(part.progress_s for part in parts)
         manifest = Manifest(attempt.number, attempt.token, progress_s, shards)
         change = JobCheckpointed(attempt.job.number, manifest, attempt.hold, attempt.asks)
-        attempt.logged = self.decisions.append(change, "", lambda: self._acknowledge(attempt))
+
+        def try_again() -> None:
+            attempt.logged = False
+
+        attempt.logged = True
+        self.decisions.append(change, "", lambda: self._acknowledge(attempt), try_again)
 
     def _acknowledge(self, attempt: Attempt) -> None:
         self._end(attempt)
@@ -324,7 +329,7 @@ class Checkpoints:
 
     def _give_up(self, attempt: Attempt, why: str, now: LeaseTime, rest_s: float = RETRY_S) -> None:
         job = attempt.job
-        self.host.log("checkpoint given up", job=job.id, why=why)
+        self.outbox.log("checkpoint given up", job=job.id, why=why)
         self._end(attempt)
         self._not_before[attempt.servers] = now + rest_s
         if rest_s:

@@ -5,8 +5,8 @@ from datetime import timedelta
 
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.host import Host
 from wattlease.control.jobs.blame import EARLY_S, Blames
+from wattlease.control.outbox import Outbox
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CheckpointExpired, JobStopping
@@ -46,11 +46,11 @@ class Failures:
     copy_manager: CopyManager
     decisions: Decisions
     clock: CalendarClock
-    host: Host
+    outbox: Outbox
 
     def __post_init__(self) -> None:
         self._names = self.allocations.inventory.names
-        self._blames = Blames(self.allocations, self.decisions, self.clock, self.host)
+        self._blames = Blames(self.allocations, self.decisions, self.clock, self.outbox)
         self._reports: dict[int, FailureReports] = {}
         self._expired_s = 0.0
 
@@ -122,7 +122,7 @@ class Failures:
         hopeless = said.hopeless or (ran and self._is_hopeless(job, failure))
         then: JobState = "failed" if hopeless else "queued"
         note = describe(failure)
-        self.host.log("instance broken", job=job.id, token=job.token, why=note)
+        self.outbox.log("instance broken", job=job.id, token=job.token, why=note)
         change = JobStopping(job.number, job.token, "crashed", then, note, ran, failure)
         self.decisions.decide(job.number, change)
         if not said.hopeless:

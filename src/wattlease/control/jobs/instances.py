@@ -12,8 +12,8 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.host import Host
 from wattlease.control.jobs.failures import Failures
+from wattlease.control.outbox import Outbox
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.load import SLIP_S
 from wattlease.control.servers.allocations import Allocations
@@ -53,13 +53,13 @@ class InstanceReconciler:
     governor: Governor
     decisions: Decisions
     clock: CalendarClock
-    host: Host
+    outbox: Outbox
     rng: Random
 
     def __post_init__(self) -> None:
         self._proofs: dict[int, Proof] = {}
         self.failures = Failures(
-            self.allocations, self.copy_manager, self.decisions, self.clock, self.host
+            self.allocations, self.copy_manager, self.decisions, self.clock, self.outbox
         )
         count = self.inventory.count
         self._sleepy: Mask = np.zeros(count, bool)
@@ -171,7 +171,7 @@ class InstanceReconciler:
     def _break(self, job: JobRecord, note: str) -> None:
         if job.state not in ("running", "leaving"):
             return
-        self.host.log("instance broken", job=job.id, token=job.token, why=note)
+        self.outbox.log("instance broken", job=job.id, token=job.token, why=note)
         change = JobStopping(job.number, job.token, "crashed", "queued", note)
         if job.spec.external:
             change = JobStopping(job.number, job.token, "done", "done", note)

@@ -9,7 +9,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.host import Host
+from wattlease.control.outbox import Outbox
 from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.governor import Governor
@@ -66,7 +66,7 @@ class SleepManager:
     schedules: ScheduleSource
     governor: Governor
     decisions: Decisions
-    host: Host
+    outbox: Outbox
     switched_off: Callable[[int], None]
 
     def __post_init__(self) -> None:
@@ -145,7 +145,7 @@ class SleepManager:
     def shutdown_failed(self, server: int, cause: str) -> None:
         """It is told again, but the schedule looks elsewhere for its watts."""
         if server not in self._failed_in:
-            self.host.log("shutdown failed", server=self.inventory.names[server], why=cause)
+            self.outbox.log("shutdown failed", server=self.inventory.names[server], why=cause)
         self._failed_in[server] = int(self.server_table.readings["session"][server])
         self.schedules.failed_off[server] = cause[:MOST_CAUSE]
 
@@ -229,7 +229,7 @@ class SleepManager:
             if server not in self._reading:
                 self._read_at[server] = now
                 self._reading[server] = now, int(self.allocations.token[server])
-                self.host.read_switch(self.inventory.names[server])
+                self.outbox.read_switch(self.inventory.names[server])
 
     def _turn_on(self, servers: Ints, now: LeaseTime) -> None:
         inventory = self.inventory
@@ -238,4 +238,4 @@ class SleepManager:
         for server in servers[: self.governor.claim(servers, rise_w, now)].tolist():
             self._told_at[server] = now
             self.server_table.switches.lit(server)
-            self.host.turn_on(inventory.names[server])
+            self.outbox.turn_on(inventory.names[server])

@@ -16,7 +16,7 @@ from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import REHEARSAL_S, JobSpec
 
 
-class Stamp(NamedTuple):
+class AllocationStamp(NamedTuple):
     """It differs whenever a frozen copy would, but for the time that jobs have left."""
 
     layout: object
@@ -42,10 +42,10 @@ class Allocations(JobColumns):
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
 
     @property
-    def stamp(self) -> Stamp:
+    def stamp(self) -> AllocationStamp:
         ledger, state = self.ledger, self.ledger.state
         rest = self.version, state.maintenance, state.roll_call is None, bool(state.reserves)
-        return Stamp((self.layout, ledger.stops_version, state.format), rest)
+        return AllocationStamp((self.layout, ledger.stops_version, state.format), rest)
 
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))

@@ -11,7 +11,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
 from wattlease.control.frozen import alias, freeze, thawed
-from wattlease.control.servers.allocations import Allocations, Stamp
+from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.envelope import Envelope
@@ -58,7 +58,7 @@ class Knowledge(NamedTuple):
     profiles: Profiles
     paused_by: Floats
     wants: _Learned | None = None
-    allocations: tuple[Stamp, FrozenAllocations] | None = None
+    allocations: tuple[AllocationStamp, FrozenAllocations] | None = None
 
     @classmethod
     def none(cls, allocations: Allocations, since: LeaseTime) -> "Knowledge":

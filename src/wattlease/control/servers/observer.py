@@ -4,7 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import alias, freeze
-from wattlease.control.servers.allocations import Allocations, Stamp
+from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.occupancy import SchedulerReport
@@ -36,7 +36,7 @@ class Observer:
         self.latest: SiteSnapshot | None = None
         """What `observe` last gave."""
         self._inputs: tuple[Knowledge, Sightings] | None = None
-        self._shown: tuple[Stamp, SiteSnapshot] | None = None
+        self._shown: tuple[AllocationStamp, SiteSnapshot] | None = None
 
     def hear_scheduler(self, report: ReportOccupancy, now: LeaseTime) -> None:
         if not report.fault:
