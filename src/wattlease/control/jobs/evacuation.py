@@ -20,9 +20,10 @@ from wattlease.control.power.governor import Governor, ParkingNeeds
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStaying
+from wattlease.ledger.memory import Preparations
 from wattlease.model.timing import LeaseTime
 
 EARLIEST_S = 120.0
@@ -57,13 +58,11 @@ class Evacuation:
         self.sleepy: Mask = np.zeros(count, bool)
         """The servers to switch off whenever they are empty."""
         self._leaving_since = np.full(count, NEVER)
-        self._slept_for: dict[str, Mask] = {}
-        self._parked_for: dict[int, str] = {}
-        """By job: the event for whose sake it was parked, where no promise needed that."""
-        for limit in _tightest(
-            (x for x in self.commitments.near if x.target_w < x.baseline_w), now
-        ):
-            self._adopt_savings(limit)
+        self._memory = self.commitments.memory
+        if not self._memory.is_logged:
+            deep = (x for x in self.commitments.near if x.target_w < x.baseline_w)
+            for limit in _tightest(deep, now):
+                self._adopt_savings(limit)
 
     @property
     def parking(self) -> bool:
@@ -72,7 +71,8 @@ class Evacuation:
 
     @property
     def staying_parked(self) -> Collection[int]:
-        return self._parked_for.keys()
+        """The jobs that were parked for an event's sake, where no promise needed that."""
+        return {job for done in self._memory.acting.values() for job in done.parked}
 
     def needs(self, snapshot: SiteSnapshot, server: int) -> bool:
         """Whether some event would keep a job that is parked from this server away."""
@@ -135,8 +135,8 @@ class Evacuation:
         wanted = levels(limit, snapshot)
         savings = worthwhile(wanted, snapshot, queue.able & snapshot.jobs_within(limit.scope))
         if (savings.sleepy & ~snapshot.has_job).any():
-            self.commitments.act_for(limit.id)
-            self._slept_for[limit.id] = savings.sleepy | self._slept_for.get(limit.id, False)
+            kinds = _kinds(savings.sleepy, snapshot.inventory)
+            self.commitments.act_for(limit.id, Preparations(sleepy=kinds))
         moving = bool(len(savings.moves) and self.allocations.departing)
         for _, job, hall in find_halls(wanted, savings, snapshot, capacity, self.allocations):
             if not queue.has_room(job):
@@ -148,37 +148,37 @@ class Evacuation:
             return
         for _, job in queue.jobs_in(_few(limit, schedule, savings.parks)):
             if queue.has_room(job) and capacity.has_storage_for(job):
-                self.commitments.act_for(limit.id)
-                self._parked_for[job.number] = limit.id
+                self.commitments.act_for(limit.id, Preparations([job.number]))
                 queue.send(job, "parked")
 
     def _kept_asleep(self) -> Mask:
         """What was parked or switched off to save throughput stays so until its event is over."""
-        acting, inventory = self.commitments.acting, self.allocations.inventory
-        self._slept_for = {x: mask for x, mask in self._slept_for.items() if x in acting}
-        self._parked_for = {job: x for job, x in self._parked_for.items() if x in acting}
-        asleep = np.zeros(inventory.count, bool)
-        for servers in self._slept_for.values():
-            asleep |= servers
-        for job in self.allocations.interrupted.values() if self._slept_for else ():
-            if job.number not in self._parked_for:
-                asleep[
-                    [
-                        inventory.site.index_of[x]
-                        for x in job.servers
-                        if x in inventory.site.index_of
-                    ]
-                ] = False
+        inventory, parked = self.allocations.inventory, self.staying_parked
+        asleep, index_of = np.zeros(inventory.count, bool), inventory.site.index_of
+        kinds = {kind for done in self._memory.acting.values() for kind in done.sleepy}
+        for hall, kind in kinds:
+            in_hall = inventory.hall == inventory.hall_index.get(hall, -1)
+            asleep |= in_hall & (inventory.type == inventory.type_index.get(kind, -1))
+        for job in self.allocations.interrupted.values() if kinds else ():
+            if job.number not in parked:
+                asleep[[index_of[x] for x in job.servers if x in index_of]] = False
         return asleep
 
     def _adopt_savings(self, limit: Limit) -> None:
-        """The last leader may have made some, and to undo them would take a boot."""
+        """The last release logs none, and to undo what its leader has made would take a boot."""
         allocations, inside = self.allocations, self.allocations.inventory.within(limit.scope)
         if (allocations.asleep & ~allocations.waking & inside).any():
-            self.commitments.act_for(limit.id)
-            self._slept_for[limit.id] = inside
-            parked = (job for job in allocations.interrupted.values() if job.state == "parked")
-            self._parked_for |= {job.number: limit.id for job in parked}
+            parked = [x.number for x in allocations.interrupted.values() if x.state == "parked"]
+            kinds = _kinds(inside, allocations.inventory)
+            self.commitments.act_for(limit.id, Preparations(parked, kinds))
+
+
+def _kinds(servers: Mask, inventory: Inventory) -> list[tuple[str, str]]:
+    """Each hall and type that these servers have. Those two decide whether sleep is worth it."""
+    halls, types = inventory.site.halls, inventory.site.server_types
+    counts = np.bincount(inventory.hall[servers] * len(types) + inventory.type[servers])
+    pairs = (divmod(each, len(types)) for each in np.flatnonzero(counts).tolist())
+    return [(halls[hall], types[kind].name) for hall, kind in pairs]
 
 
 def _few(limit: Limit, schedule: Schedule, rows: Ints) -> Ints:

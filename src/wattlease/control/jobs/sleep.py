@@ -21,6 +21,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import SleepChanged
+from wattlease.ledger.memory import FailedShutdown
 from wattlease.ledger.records import Sleep as SleepState
 from wattlease.model.api import ProblemError
 from wattlease.model.tasks import ShutDown
@@ -38,6 +39,8 @@ BOOT_SHARE = 0.005
 MOST_A_ROUND = 2000
 MOST_NAMED = 100
 MOST_CAUSE = 200
+UNHEARD = 0
+"""The session of a server that has not reported to this leader."""
 OVERDUE_S = 5 * ASK_AGAIN_S
 """An order can be lost, or be for a version that has passed, a few times over."""
 
@@ -80,8 +83,7 @@ class SleepManager:
         """When it was first told to shut down, until it is seen off or is back in use."""
         self._booted = np.zeros(count, bool)
         """It has been seen off since then, so no shutdown can still be under way."""
-        self._failed_in: dict[int, int] = {}
-        """By server: the session of the agent that could not shut it down."""
+        self._failed = self.schedules.commitments.memory.failed_off
 
     def tick(self, snapshot: SiteSnapshot, sleepy: Mask, may_raise: bool) -> None:
         now = snapshot.now
@@ -139,15 +141,15 @@ class SleepManager:
 
     def failed(self) -> list[str]:
         """Some of the servers that did not power off, each with the cause."""
-        failed = islice(self.schedules.failed_off.items(), MOST_NAMED)
-        return [f"{self.inventory.names[server]}: {cause}" for server, cause in failed]
+        failed = islice(self._failed.items(), MOST_NAMED)
+        return [f"{self.inventory.names[server]}: {each.cause}" for server, each in failed]
 
     def shutdown_failed(self, server: int, cause: str) -> None:
         """It is told again, but the schedule looks elsewhere for its watts."""
-        if server not in self._failed_in:
+        if server not in self._failed:
             self.outbox.log("shutdown failed", server=self.inventory.names[server], why=cause)
-        self._failed_in[server] = int(self.server_table.readings["session"][server])
-        self.schedules.failed_off[server] = cause[:MOST_CAUSE]
+        session = int(self.server_table.readings["session"][server])
+        self._failed[server] = FailedShutdown(session, cause[:MOST_CAUSE])
 
     def _watch_shutdowns(self, snapshot: SiteSnapshot, stopping: Mask) -> None:
         """A shutdown can hang with its agent gone, so the switch has the last word."""
@@ -159,15 +161,15 @@ class SleepManager:
         self._ordered_at[~stopping | off] = NEVER
         overdue = self._reached_at > self._ordered_at + power_off_s + OVERDUE_S
         for server in np.flatnonzero(overdue).tolist():
-            if server not in self._failed_in:
+            if server not in self._failed:
                 self.shutdown_failed(server, f"still on after power_off_s, {power_off_s:g} s")
 
     def _forgive(self, snapshot: SiteSnapshot) -> None:
         """One that has gone off after all, or whose agent has restarted, is counted on again."""
         sessions = self.server_table.readings["session"]
-        for server, session in list(self._failed_in.items()):
-            if snapshot.off[server] or sessions[server] != session:
-                del self._failed_in[server], self.schedules.failed_off[server]
+        for server, failed in list(self._failed.items()):
+            if snapshot.off[server] or sessions[server] not in (UNHEARD, failed.session):
+                del self._failed[server]
                 self._ordered_at[server] = NEVER
 
     def switch_read(self, server: int, on: bool | None, now: LeaseTime) -> None:

@@ -1,6 +1,6 @@
 """Jobs that the schedule must count though the ledger has them on no server."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cache
 
@@ -11,22 +11,21 @@ from wattlease.control.arrays import NEVER, Ints
 from wattlease.control.power.load import Arrival
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.api import GRANT_LIFE_S, ReserveStart
+from wattlease.ledger.memory import GRANTED_S
+from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
 from wattlease.model.timing import LeaseTime
 
 OFFER_LIFE_S = 2.0
 """No start that an offer did not count is logged within this of it."""
-GRANTED_S = GRANT_LIFE_S + 2.0
-"""A start that another scheduler was granted is in its reports by then."""
 
 
 @dataclass(frozen=True)
 class Granted:
     request: ReserveStart
     at: LeaseTime
-    tenants: Ints
-    """What each server ran then."""
+    tenants: Ints | None = None
+    """What each server ran then. None if an earlier leader granted it."""
 
 
 def _tenants(snapshot: SiteSnapshot) -> Ints:
@@ -39,14 +38,16 @@ def ends_at(time_limit_s: float | None, now: LeaseTime) -> LeaseTime:
 
 
 class Arrivals:
-    def __init__(self, allocations: Allocations, now: LeaseTime) -> None:
+    def __init__(
+        self, allocations: Allocations, now: LeaseTime, inherited: Iterable[Granted] = ()
+    ) -> None:
         self._offered_at = now
         self._announced_at: dict[int, LeaseTime] = {}
         self.announced: list[Arrival] = []
         """Starts that wait only for earlier offers to be taken or left."""
         self._allocations = allocations
         self._placing: dict[int, Arrival] = {}
-        self._granted: list[Granted] = []
+        self._granted = list(inherited)
         self.version = 0
 
     @property
@@ -104,7 +105,8 @@ class Arrivals:
         tenants, requests = _tenants(snapshot), []
         unclaimed = tenants >= 0
         for each in reversed([x for x in self._granted if snapshot.now < x.at + GRANTED_S]):
-            seen = np.flatnonzero(unclaimed & (tenants != each.tenants))[: each.request.servers]
+            before = tenants if each.tenants is None else each.tenants
+            seen = np.flatnonzero(unclaimed & (tenants != before))[: each.request.servers]
             unclaimed[seen] = False
             if left := each.request.servers - len(seen):
                 requests.append(replace(each.request, servers=left, shares=False))

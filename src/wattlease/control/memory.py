@@ -1,0 +1,67 @@
+"""All that crosses a change of leader."""
+
+from collections.abc import Callable
+
+from wattlease.control.decisions import Decisions
+from wattlease.control.servers.inventory import Inventory
+from wattlease.ledger.entries import ActedFor, ShutdownsFailed, StartGranted
+from wattlease.ledger.memory import GrantedStart, Preparations
+from wattlease.ledger.state import Ledger
+from wattlease.model.api import ReserveStart
+
+FIRST_FORMAT = 5
+MOST_SHUTDOWNS = 500
+"""In one entry, which so stays far under the largest that the log takes."""
+
+
+class Memory:
+    """This leader's copy of the logged part. A change counts at once, and the log follows."""
+
+    def __init__(self, inventory: Inventory, ledger: Ledger, decisions: Decisions) -> None:
+        self._names, self._ledger, self._decisions = inventory.names, ledger, decisions
+        logged, index_of = ledger.state.memory, inventory.site.index_of
+        self.acting = {name: Preparations(x.parked, x.sleepy) for name, x in logged.acting.items()}
+        """The events for which jobs have left or servers have been switched off."""
+        self.failed_off = {
+            index_of[x]: why for x, why in logged.failed_off.items() if x in index_of
+        }
+        """By server: why it did not power off when it was told to."""
+        self.inherited_starts: tuple[GrantedStart, ...] = tuple(logged.starts)
+
+    @property
+    def is_logged(self) -> bool:
+        """False during an upgrade from the last release, whose log has no place for it."""
+        return self._ledger.state.format >= FIRST_FORMAT
+
+    def act_for(self, event: str, more: Preparations) -> None:
+        """Call it before the deed, so that no log has the deed without it."""
+        if event not in self.acting or not self.acting[event].has(more):
+            self.acting.setdefault(event, Preparations()).add(more)
+            if self.is_logged:
+                self._decisions.append(ActedFor(event, more))
+
+    def grant(self, request: ReserveStart, then: Callable[[bool], None]) -> None:
+        """`then` is told whether every successor will know, which no scheduler may act before."""
+        if self.is_logged:
+            self._decisions.append(
+                StartGranted(request), "", lambda: then(True), lambda: then(False)
+            )
+        else:
+            then(True)
+
+    def tick(self) -> None:
+        """Log whatever the ledger lacks: the log may have been busy, or the event not yet in it."""
+        if not self.is_logged:
+            return
+        logged = self._ledger.state.memory
+        for name, done in self.acting.items():
+            known = logged.acting.get(name)
+            if name in self._ledger.open_events and (known is None or not known.has(done)):
+                self._decisions.decide((self, name), ActedFor(name, done))
+        failed = {self._names[server]: why for server, why in self.failed_off.items()}
+        if failed != logged.failed_off:
+            names = [
+                x for x in logged.failed_off | failed if failed.get(x) != logged.failed_off.get(x)
+            ]
+            news = {name: failed.get(name) for name in names[:MOST_SHUTDOWNS]}
+            self._decisions.decide(self, ShutdownsFailed(news))

@@ -1,0 +1,55 @@
+"""What leaders have done that a successor must know, and could not tell from the site."""
+
+from datetime import datetime, timedelta
+
+from msgspec import Struct
+
+from wattlease.model.api import GRANT_LIFE_S, ReserveStart
+
+GRANTED_S = GRANT_LIFE_S + 2.0
+"""A start that another scheduler was granted is in its reports by then."""
+POSTPONED_S = 1.0
+"""An event whose deadline moves later by more than this needs nothing done for it yet."""
+
+
+class Preparations(Struct):
+    """What is kept away for one event in order to save throughput, where no promise needs that."""
+
+    parked: list[int] = []
+    """Jobs, by number."""
+    sleepy: list[tuple[str, str]] = []
+    """Each a hall and a server type, whose servers are switched off whenever they are empty."""
+
+    def has(self, other: "Preparations") -> bool:
+        return {*other.parked, *other.sleepy} <= {*self.parked, *self.sleepy}
+
+    def add(self, other: "Preparations") -> None:
+        self.parked = sorted({*self.parked, *other.parked})
+        self.sleepy = sorted({*self.sleepy, *other.sleepy})
+
+
+class GrantedStart(Struct, frozen=True):
+    request: ReserveStart
+    at: datetime
+
+
+class FailedShutdown(Struct, frozen=True):
+    session: int
+    """Of the agent that could not shut its server down."""
+    cause: str
+
+
+class LoggedMemory(Struct):
+    acting: dict[str, Preparations] = {}
+    """The events for which jobs have left or servers have been switched off."""
+    starts: list[GrantedStart] = []
+    """Those that another scheduler has lately been granted."""
+    failed_off: dict[str, FailedShutdown] = {}
+    """The servers that did not power off when they were told to."""
+
+    def grant(self, request: ReserveStart, at: datetime) -> None:
+        live = (each for each in self.starts if at < each.at + timedelta(seconds=GRANTED_S))
+        self.starts = [*live, GrantedStart(request, at)]
+
+    def note_shutdowns(self, failed: dict[str, FailedShutdown | None]) -> None:
+        self.failed_off = {name: x for name, x in (self.failed_off | failed).items() if x}

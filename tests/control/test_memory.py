@@ -1,0 +1,81 @@
+"""What one leader has done or seen, and its successor must not forget."""
+
+from tests.control.jobs.test_other_scheduler import SLURM, book_with_room, report
+from tests.control.jobs.test_power_off import half_empty
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease.model.ports import DeviceError
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def change_leader(live):
+    term = live.leader.term
+    live.cluster.leader().kill()
+    live.wait(2.5)
+    assert live.leader.term > term
+
+
+def test_the_room_that_one_leader_granted_is_not_granted_again_by_the_next():
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 10),))
+    report(live)
+    book_with_room(live, 0.004)
+    granted = [live.ask(api.ReserveStart("work", 1)).granted for _ in range(8)]
+    assert granted[0] and not granted[-1]
+    change_leader(live)
+    report(live)
+    assert not live.ask(api.ReserveStart("work", 1)).granted
+    live.wait(12)
+    report(live)
+    assert live.ask(api.ReserveStart("work", 1)).granted, "the unused grants have lapsed"
+
+
+def test_a_server_that_failed_to_power_off_is_not_counted_on_by_the_next_leader():
+    def refuse():
+        raise DeviceError("no such unit")
+
+    live = half_empty()
+    for server in live.cluster.servers:
+        server.agent.hardware.shut_down = refuse
+    live.take_offer("e", 200)
+    live.wait(170)
+    live.ask(api.CancelEvent("e"))
+    live.wait(60)
+    failed, offered_mw = (
+        live.status().failed_shutdowns,
+        live.event("?", 200, drop_mw=99).feasible_mw,
+    )
+    assert len(failed) == 5
+    change_leader(live)
+    assert sorted(live.status().failed_shutdowns) == sorted(failed)
+    assert live.event("??", 200, drop_mw=99).feasible_mw < 1.05 * offered_mw
+
+
+def acting_site():
+    live = half_empty()
+    live.take_offer("e", 10, notice_s=100, hold_s=3600)
+    while "e" not in live.leader.commitments.acting:
+        live.wait(0.05)
+    live.wait(0.05)
+    return live
+
+
+def test_the_next_leader_acts_for_an_event_before_it_has_heard_from_any_server():
+    live = acting_site()
+    live.cluster.leader().kill()
+    while not (live.cluster.leader() and live.leader):
+        live.wait(0.001)
+    assert not live.leader.ready
+    assert (
+        list(live.leader.commitments.acting)
+        == list(live.leader.ledger.state.memory.acting)
+        == ["e"]
+    )
+
+
+def test_nothing_is_remembered_of_an_event_that_has_been_put_off():
+    live = acting_site()
+    assert live.ask(api.AmendEvent("e", 1, start=live.world.calendar(50_000))).accepted
+    change_leader(live)
+    assert not live.leader.commitments.acting
+    live.wait(200)
+    assert live.status().servers.off == 0
