@@ -25,6 +25,10 @@ while not told:
         Path("draft").write_text(str(step)); os.rename("draft", "state"); os.unlink("dump")
 """
 SAVES = "listen(); wait(); Path('state').write_text(({}).pop(os.path.exists('state')))"
+SAVES_TWICE = """
+listen(); wait(); step = int(Path('state').read_text()) if os.path.exists('state') else 0
+if step < 2 or os.path.exists('new'): Path('state').write_text(str(step + 1))
+"""
 
 
 def dump(yard):
@@ -117,32 +121,34 @@ def test_a_program_that_its_check_calls_done_is_left_to_end(yard):
     assert "left to end" in refusal(runner, 1) and "cut short" not in runner.log(1)
 
 
-def test_a_save_with_new_progress_passes_the_rehearsal(yard):
-    runner = tell(yard, job(yard, "listen(); wait(); save()"), hold=True)
-    assert kept(runner) == "saved" and scan(runner).rehearsal == "passed"
+def rehearsed(yard, spec):
+    runner = tell(yard, spec, hold=True)
+    assert kept(runner) == "1" and scan(runner).rehearsal == "due"
+    runner.release()
+    starts(runner, 2)
+    runner.save(2, hold=False)
+    assert kept(runner, number=2) == "2" and scan(runner).rehearsal == "passed"
+    return runner
+
+
+def test_two_saves_with_new_progress_pass_the_rehearsal(yard):
+    assert starts(rehearsed(yard, job(yard, SAVES_TWICE, check=STEP)), 3)
 
 
 def test_a_program_that_has_only_just_resumed_may_have_nothing_new(yard):
-    spec = job(yard, SAVES.format(["20", "20"]), check=STEP)
-    runner = tell(yard, spec)
-    assert kept(runner) == "20" and starts(runner, 2)
-    runner.save(2, hold=True)
-    assert kept(runner, number=2) == "20" and scan(runner).rehearsal == "passed"
+    runner = rehearsed(yard, job(yard, SAVES_TWICE, check=STEP))
+    starts(runner, 3)
+    runner.save(3, hold=True)
+    assert kept(runner, number=3) == "2" and scan(runner).rehearsal == "passed"
 
 
 class TestAnOrderThatMeetsAProgramsOwnDump:
     """It has passed its rehearsal, and now has nothing new unless there is a file `new`."""
 
-    BODY = (
-        "listen(); wait(); step = int(Path('state').read_text()) if os.path.exists('state') else 0"
-    )
-    BODY += "\nif not step or os.path.exists('new'): Path('state').write_text(str(step + 1))"
-
     @pytest.fixture
     def order(self, yard, hasten):
         hasten(MATURE)
-        runner, numbers = tell(yard, job(yard, self.BODY, check=STEP)), count(2)
-        assert kept(runner) == "1"
+        runner, numbers = rehearsed(yard, job(yard, SAVES_TWICE, check=STEP)), count(3)
 
         def order(hold=False):
             starts(runner, number := next(numbers))
@@ -154,15 +160,15 @@ class TestAnOrderThatMeetsAProgramsOwnDump:
         return order
 
     def test_it_is_parked_from_that_dump_however_often(self, order):
-        assert {order(hold=True) for _ in range(LEVEL_ORDERS + 2)} == {("1", "passed")}
+        assert {order(hold=True) for _ in range(LEVEL_ORDERS + 3)} == {("2", "passed")}
 
     def test_it_is_given_up_only_after_several_in_a_row(self, yard, order):
-        assert {order() for _ in range(LEVEL_ORDERS)} == {("1", "passed")}
-        (yard.work() / "new").touch()
-        assert order() == ("2", "passed")
-        (yard.work() / "new").unlink()
         assert {order() for _ in range(LEVEL_ORDERS + 1)} == {("2", "passed")}
-        assert order() == ("2", "failed")
+        (yard.work() / "new").touch()
+        assert order() == ("3", "passed")
+        (yard.work() / "new").unlink()
+        assert {order() for _ in range(LEVEL_ORDERS + 2)} == {("3", "passed")}
+        assert order() == ("3", "failed")
 
 
 @pytest.mark.parametrize("independent", [False, True])

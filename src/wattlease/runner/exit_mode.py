@@ -18,6 +18,7 @@ from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles
+from wattlease.runner.own_dumps import DumpWatch
 from wattlease.runner.room import declared_bytes
 from wattlease.runner.telling import DEADLINE_S, LOOK_S, Telling, remove_stop_file
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, expects, is_shell
@@ -26,6 +27,10 @@ HERE = Path()
 """The working folder, even if its path has come to mean another."""
 STARTING_S = REHEARSAL_S / 2
 """A program that is this young may have no handler yet, and no new work to save."""
+PROVING_ORDERS = 2
+"""So many orders must bring new progress, since one may meet a program's very first dump."""
+MOMENT_PATIENCE_S = 2 * REHEARSAL_S
+"""How long a rehearsal waits for a moment between two dumps. Then the last dump is copied."""
 LEVEL_ORDERS = 4
 """A program may have just saved by itself when it is told. So one that has passed its rehearsal is
 given up only after this many orders in a row with nothing new, and one more for each good one."""
@@ -61,6 +66,11 @@ class ExitMode:
         """How many orders have brought this instance new progress, and how many since have not."""
         self._last_exit = 0
         """The order at which the program was last stopped, if its files were handed over."""
+        self._saved_after_s = 0.0
+        """How long the program had run when an order last brought progress."""
+        self._dumps = self._watch_dumps()
+        self._ordered = (0, 0.0)
+        """The last order that looked for a moment between dumps, and when it began to."""
         self._note(start.rehearsal)
 
     def run(self) -> int:
@@ -68,6 +78,8 @@ class ExitMode:
         if refusal := self._begin():
             return refusal
         while not (code := self._poll()):
+            if code is None and self._rehearsal == "due" and self._rule.can_be_told:
+                self._dumps.look()
             proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
                 if (code := self._conclude()) == 0:
@@ -172,6 +184,11 @@ class ExitMode:
         remove_stop_file(self._rule)
         self._program = ProcessTree(command, self._environment, self._clock)
         self._left = None if command else CheckResult(DONE)
+        self._dumps = self._watch_dumps()
+
+    def _watch_dumps(self) -> DumpWatch:
+        read = partial(self._read, HERE)
+        return DumpWatch(self._files, read, self._clock, self._launched_at, self._saved_after_s)
 
     def _note(self, rehearsal: Rehearsal) -> None:
         self._rehearsal = rehearsal
@@ -193,11 +210,28 @@ class ExitMode:
             member.fail(number, cause)
         elif member.on_any_rank(not ready):
             self._clock.sleep()
-        elif tells:
+        elif tells and self._is_between_dumps():
             return self._stop_and_save(number)
+        elif tells and self._waits_for_a_moment(number):
+            self._clock.sleep()
         else:
             self._hand_over(None)
         return 0
+
+    def _is_between_dumps(self) -> bool:
+        """An order must bring progress on every rank, so one that is between dumps is enough."""
+        member, rhythm = self._member, self._dumps.rhythm
+        rehearsing = self._rehearsal == "due" and self._program.poll() is None
+        dumps, clear = rehearsing and bool(rhythm.dumps_s), self._dumps.is_clear()
+        if member.on_any_rank(dumps):
+            return member.on_any_rank(dumps and clear)
+        return not member.on_any_rank(rehearsing and not clear)
+
+    def _waits_for_a_moment(self, number: int) -> bool:
+        now_s = self._clock.now_s
+        if self._ordered[0] != number:
+            self._ordered = (number, now_s)
+        return not self._member.on_any_rank(now_s > self._ordered[1] + MOMENT_PATIENCE_S)
 
     def _require_savable(self, number: int) -> None:
         if not self._rule.check:
@@ -258,7 +292,7 @@ class ExitMode:
         advanced = telling.brought_progress(reading)
         self._weigh(telling, advanced, starting)
         has_state = member.on_any_rank(reading.is_number)
-        self._hand_over(reading, advanced)
+        self._hand_over(reading)
         self._last_exit = member.status.saved if member.status.saved >= number else 0
         if lost := self._lost_folder():
             return lost
@@ -270,6 +304,7 @@ class ExitMode:
         if advanced:
             self._listeners, self._too_few = telling.listeners, None
             self._fruitful, self._level = self._fruitful + 1, 0
+            self._saved_after_s = self._program.age_s
         elif telling.cut_short or (self._rehearsal == "due" and not starting):
             self._give_up_telling()
         elif self._rehearsal == "due":
@@ -293,15 +328,15 @@ class ExitMode:
             say("the order to save brought no new progress, so the job is never told again")
         self._note("failed")
 
-    def _hand_over(self, stopped_at: CheckResult | None, advanced: bool = False) -> None:
+    def _hand_over(self, stopped_at: CheckResult | None) -> None:
         """Answer the orders that stand. With no reading, the program runs on meanwhile."""
         if (proposal := self._member.agree()).save:
             progress_s = self._start.progress_s + self._clock.slept_s
-            self._member.attend(proposal, partial(self._copy, stopped_at, advanced), progress_s)
+            self._member.attend(proposal, partial(self._copy, stopped_at), progress_s)
 
-    def _copy(self, stopped_at: CheckResult | None, advanced: bool, folder: Path) -> None:
+    def _copy(self, stopped_at: CheckResult | None, folder: Path) -> None:
         member, error, reading = self._member, None, CheckResult()
-        proven = advanced or self._rehearsal == "passed"
+        proven = self._fruitful or self._rehearsal == "passed"
         if member.agree().hold and not (stopped_at and proven and self._rehearsal != "failed"):
             raise SaveRefusedError("no order to save has brought new progress, so it cannot move")
         try:
@@ -320,7 +355,7 @@ class ExitMode:
             raise SaveRefusedError(cause)
         if not member.on_any_rank(reading.is_number):
             raise SaveRefusedError("its check finds no saved progress yet")
-        if advanced and self._rehearsal == "due":
+        if self._fruitful >= PROVING_ORDERS and self._rehearsal == "due":
             self._note("passed")
         self._floor = reading.progress
 

@@ -38,6 +38,10 @@ class KeptFiles:
         if (free := shutil.disk_usage(self._work).free) < needed:
             raise OSError(f"the disk has {free} bytes free, and a copy of the files needs {needed}")
 
+    def stamps(self) -> dict[str, tuple[int, int, int]]:
+        """A value that changes whenever a kept file does."""
+        return _stamps(self._found())
+
     def copy(self, folder: Path, running: bool) -> None:
         """Of a `running` program, only files that all stood still while they were copied."""
         for _ in range(COPY_TRIES):
