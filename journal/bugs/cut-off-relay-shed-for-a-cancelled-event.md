@@ -13,4 +13,5 @@ is obeyed at once. Timers also skip servers that the ladder marks as at full spe
 
 **Not chosen.** To ignore timers whenever a lease was renewed lately. An agent's news is up to two renewals old, so that would delay them just when the leader has died.
 
-**What is left.** A relay that is cut off while its timer's window is open can lower a server once, before that has heard from its other relay. The leader raises it again.
+**A second case.** A relay that was cut off while its timer's window was open lowered the servers that had not yet heard from their other relay: in 6 of the 8 runs of `tests/control/events/test_timers.py`.
+Now an agent asks its other relay at once, and obeys when that answers with no newer lease, gives the same order, or has said nothing for 0.1 s. With no leader this costs one round trip, or 0.1 s if a relay is dead too.
