@@ -288,3 +288,24 @@ def test_a_step_job_of_an_older_format_is_not_called_resumed_while_it_waits(yard
         assert scan(runner).paused
     runner.resume()
     assert advances(runner)
+
+
+def is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use):
+    """A job that pauses between steps, and that began in format 4."""
+    runner = ProcessRunner(disk := yard.folder / "a", "a", launched=yard.folder / "launched")
+    yard.runners.append(runner)
+    runner.launch(replace(yard.start(yard.stepper(pause="step")), format=4))
+    runner.follow_format(in_use)
+    scan(runner)
+    with failing(monkeypatch, errno.EROFS, disk):
+        runner.pause()
+        if not scan(runner).paused:
+            return False
+        pause(runner)
+        stood_still = stands_still(runner)
+        runner.resume()
+        return stood_still and advances(runner)
+
+
+def test_a_read_only_disk_stops_no_pause_of_an_older_job_after_the_upgrade(yard, monkeypatch):
+    assert is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use=5)
