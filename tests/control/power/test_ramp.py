@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.power.ramp import Ramp
+from wattlease.control.ramp.book import RampBook
+from wattlease.control.ramp.claims import Cause, Claims, Course, StandingClaims, Swings
 from wattlease.model import api
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings
@@ -17,20 +18,26 @@ SITE = Site("site", (), (), (), (), (), (), ramp_mw_per_s=1.0)
 STEP_S = 0.01
 
 
-def quiet_ramp():
-    ramp = Ramp(SITE, 0.0)
-    ramp.leave_room(np.zeros(0), np.zeros(0))
-    return ramp
+def quiet_book(site=SITE, steps_w=(), period_s=600.0):
+    book = RampBook(site, 0.0)
+    book.stand(StandingClaims(Swings.of(np.array(steps_w), period_s)), site.ratings, 0.0)
+    return book
+
+
+def take(book, each_w, now, course=Course.STEP, **more):
+    """How many of these raises it grants."""
+    watts = np.outer(np.arange(len(Course)) == course, each_w)
+    return book.grant(Claims(Cause.RAISE, watts, now, now + SITE.timing.raise_s, **more), now)
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed):
-    rng, ramp, now = Random(seed), quiet_ramp(), 0.0
+    rng, ramp, now = Random(seed), quiet_book(), 0.0
     times = np.arange(0, 40, STEP_S)
     power_w = np.zeros(len(times))
     while now < 30:
         quick, each_w = rng.random() < 0.5, np.full(rng.choice((20, 2000)), 2000.0)
-        count = ramp.take(each_w * quick, each_w * (not quick), now)
+        count = take(ramp, each_w, now, Course.STEP if quick else Course.CAP)
         lands = now + rng.choice((0, SITE.timing.raise_s))
         takes_s = rng.choice((STEP_S, 0.2 if quick else 2.0))
         power_w += count * 2000 * np.clip((times - lands) / takes_s, 0, 1)
@@ -38,31 +45,28 @@ def test_no_mix_of_quick_slow_and_late_rises_passes_the_limit_in_any_second(seed
     second = round(1 / STEP_S)
     assert (power_w[second:] - power_w[:-second]).max() <= 1e6
     assert power_w[-1] > 10.5e6
-    assert power_w[-1] > 28 * ramp.sure_w_per_s(np.zeros(0), np.zeros(0))
+    assert power_w[-1] > 28 * ramp.sure_w_per_s(Swings())
 
 
 def test_a_new_leader_assumes_that_the_old_one_spent_the_budget():
-    ramp, each_w = quiet_ramp(), np.full(100, 1000.0)
-    assert ramp.take(each_w, 0 * each_w, 1.0) == 0
-    assert ramp.take(each_w, 0 * each_w, 3.0) == 100
+    ramp, each_w = quiet_book(), np.full(100, 1000.0)
+    assert take(ramp, each_w, 1.0) == 0
+    assert take(ramp, each_w, 3.0) == 100
 
 
 def test_the_jobs_own_swings_come_out_of_the_budget():
-    ramp = quiet_ramp()
-    ramp.leave_room(np.full(24, 12_600.0), np.full(24, 4.0))
-    assert ramp.budget_w == pytest.approx(0.6e6, rel=0.01)
+    ramp = quiet_book(steps_w=[25_200.0] * 24, period_s=4.0)
+    assert ramp.room_w == pytest.approx(0.6e6, rel=0.01)
 
 
 def test_a_slow_swing_has_room_for_its_whole_step():
-    ramp = Ramp(SITE, 0.0)
-    ramp.leave_room(np.array([0.2e6]), np.array([600.0]))
-    assert ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.4e6
+    ramp = quiet_book(steps_w=[0.4e6])
+    assert ramp.room_w <= SITE.ramp_mw_per_s * 1e6 - 0.4e6
 
 
 def test_rises_slow_down_to_leave_room_for_a_swing_that_nearly_fills_the_limit():
-    ramp = Ramp(SITE, 0.0)
-    ramp.leave_room(np.array([0.425e6]), np.array([600.0]))
-    assert 0 < ramp.budget_w <= SITE.ramp_mw_per_s * 1e6 - 0.85e6
+    ramp = quiet_book(steps_w=[0.85e6])
+    assert 0 < ramp.room_w <= SITE.ramp_mw_per_s * 1e6 - 0.85e6
 
 
 def test_a_checkpoint_is_charged_in_full_under_a_cap_that_has_yet_to_settle():
@@ -74,11 +78,11 @@ def test_a_checkpoint_is_charged_in_full_under_a_cap_that_has_yet_to_settle():
 
 
 def test_the_pace_has_no_jump_as_a_swing_nears_the_limit_and_passes_it():
-    ramp, budgets_w = Ramp(SITE, 0.0), []
+    budgets_w = []
     for step_w in np.arange(0.5e6, 2e6, 1e4):
-        ramp.leave_room(np.array([step_w / 2]), np.array([600.0]))
-        budgets_w.append(ramp.budget_w)
-        assert step_w > 0.95e6 or ramp.budget_w + step_w <= 1e6
+        ramp = quiet_book(steps_w=[step_w])
+        budgets_w.append(ramp.room_w)
+        assert step_w > 0.95e6 or ramp.room_w + step_w <= 1e6
     assert np.abs(np.diff(budgets_w)).max() < 0.02e6
 
 
@@ -86,18 +90,15 @@ def test_the_pace_has_no_jump_as_a_swing_nears_the_limit_and_passes_it():
 def test_resumes_that_land_at_their_slowest_leave_room_for_boots_that_land_at_once(seed):
     kind = ServerType("gpu", GPU.idle_w, 1.5 * GPU.idle_w, GPU.peak_w)
     ratings = Ratings(pause_settle_s=0.5, cap_fail_rate=0, cap_stuck_share=0)
-    rng, ramp = Random(seed), Ramp(replace(SITE, server_types=(kind,), ratings=ratings), 0.0)
-    ramp.leave_room(np.zeros(0), np.zeros(0))
+    rng, ramp = Random(seed), quiet_book(replace(SITE, server_types=(kind,), ratings=ratings))
     times, each_w, now = np.arange(0, 40, STEP_S), np.full(2000, 2000.0), 0.0
     power_w = np.zeros(len(times))
     while now < 30:
         if rng.random() < 0.5:
-            power_w += ramp.take_sudden(each_w, now) * 2000 * (times >= now)
+            power_w += take(ramp, each_w, now) * 2000 * (times >= now)
         else:
             lands = now + SITE.timing.raise_s
-            power_w += (
-                ramp.take(each_w, 0 * each_w, now) * 2000 * np.clip(2 * (times - lands), 0, 1)
-            )
+            power_w += take(ramp, each_w, now) * 2000 * np.clip(2 * (times - lands), 0, 1)
         now += rng.uniform(0.05, 0.5)
     second = round(1 / STEP_S)
     assert (power_w[second:] - power_w[:-second]).max() <= 1e6
@@ -109,7 +110,7 @@ def stray_gang(period_s, seed=1, **truth):
     live = LiveSite(
         8, seed=seed, workloads=(phased,), jobs=(JobGroup("phased", 1, 8, registered=False),)
     )
-    return live, lambda: 2 * live.leader.governor.sure_ramp_w(live.snapshot())
+    return live, lambda: 2 * live.leader.ramp.sure_w_per_s(live.snapshot())
 
 
 def test_load_of_no_known_job_gets_room_for_the_step_that_it_has_shown():
@@ -143,10 +144,10 @@ def test_jobs_that_fall_to_idle_in_a_save_come_back_within_the_limit():
 
 
 def test_a_gang_is_raised_whole_unless_it_is_larger_than_the_budget():
-    ramp, each_w = quiet_ramp(), np.full(12, 1e5)
-    assert ramp.take(each_w, 0 * each_w, 10.0, jobs=np.arange(12) // 6) == 6
-    assert ramp.take(each_w[:6], 0 * each_w[:6], 10.2, jobs=np.zeros(6, int)) == 0
-    assert ramp.take(each_w, 0 * each_w, 20.0, jobs=np.zeros(12, int)) == 9
+    ramp, each_w = quiet_book(), np.full(12, 1e5)
+    assert take(ramp, each_w, 10.0, unit=np.arange(12) // 6) == 6
+    assert take(ramp, each_w[:6], 10.2, unit=np.zeros(6, int)) == 0
+    assert take(ramp, each_w, 20.0, unit=np.zeros(12, int)) == 9
 
 
 def test_the_last_rank_of_a_gang_that_is_resumed_in_parts_has_the_ramp_to_itself():
@@ -197,7 +198,7 @@ def test_a_saves_room_is_kept_for_the_whole_second_in_which_its_job_comes_back()
         live.wait(0.3)
         physics.load(0, WORK, 0.0)
         back_s = live.world.t_s
-        while live.leader.governor._saves.held_w:
+        while live.leader.ramp.book.standing.overdue_w:
             live.wait(0.01)
         kept_s.append(live.world.t_s - back_s)
     assert min(kept_s) >= 1

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.plan.raises import Raises
-from wattlease.control.power.governor import hidden_w
+from wattlease.control.ramp.headroom import hidden_w
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.model import leases
 from wattlease_lab.backends.simulated.plan import SimPlan

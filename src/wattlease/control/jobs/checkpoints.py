@@ -10,7 +10,8 @@ from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.outbox import Outbox
-from wattlease.control.power.governor import Governor
+from wattlease.control.ramp.claims import Cause, Priority
+from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
@@ -86,7 +87,7 @@ class Checkpoints:
     server_table: ServerTable
     grants: Grants
     copy_manager: CopyManager
-    governor: Governor
+    ramp: RampDesk
     decisions: Decisions
     clock: CalendarClock
     outbox: Outbox
@@ -104,8 +105,6 @@ class Checkpoints:
         self._attempting = np.zeros(count, bool)
         self._unreleased = np.zeros(count, bool)
         """It was told to hold for a move that is now off, so its release is a rise."""
-        self.starved = False
-        """A leaving job is waiting for the power to write its checkpoint."""
 
     def request(self, job: JobRecord) -> None:
         head = self.allocations.servers_of[job.number][0]
@@ -149,7 +148,7 @@ class Checkpoints:
         if not (parking or awaiting_room or self.urgent(now)):
             restoring = bool((snapshot.phase == Phase.FETCHING).any())
             self._begin_routine(snapshot, unfit, limited | restoring)
-        self._ask(snapshot)
+        self._ask(snapshot, parking)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
@@ -249,11 +248,11 @@ class Checkpoints:
         count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
         heads = heads[: min(count, MAX_ATTEMPTS - len(self.attempts))]
         pressing = requested[heads] | (overdue_s > 2 * allocations.checkpoint_every_s)[heads]
-        for head in self.governor.admit_saves(heads, snapshot, pressing).tolist():
+        for head in self.ramp.claim_saves(heads, snapshot, pressing).tolist():
             if (job := allocations.job_on(head)) and job.spec.can_save:
                 self._begin(job, now)
 
-    def _ask(self, snapshot: SiteSnapshot) -> None:
+    def _ask(self, snapshot: SiteSnapshot, parking: bool) -> None:
         """Ask the ranks that have not been asked, as far as there is power for their writes."""
         now = snapshot.now
         unasked = [
@@ -263,12 +262,15 @@ class Checkpoints:
             for server in attempt.servers
             if server not in attempt.asked
         ]
-        self.starved = False
         if not unasked:
+            self.ramp.book.withdraw(Cause.WRITE)
             return
         servers = np.array([server for _, server in unasked])
-        count = self.governor.claim(servers, snapshot.checkpoint_rise_w(servers), now, saving=True)
-        self.starved = any(attempt.hold for attempt, _ in unasked[count:])
+        promised = parking and any(attempt.hold for attempt, _ in unasked)
+        priority = Priority.PROMISED if promised else Priority.ORDINARY
+        count = self.ramp.claim(
+            Cause.WRITE, servers, snapshot.checkpoint_rise_w(servers), now, priority
+        )
         for attempt, server in unasked[:count]:
             stores = self.copy_manager.choose(now)
             last = attempt.job.checkpoint.number if attempt.job.checkpoint else 0
@@ -373,7 +375,7 @@ class Checkpoints:
         held = self._unreleased | (snapshot.phase == Phase.HELD) | (saving & allocations.leaving)
         waiting = (held | saving) & idle & snapshot.responsive
         held = units.servers(units.tally(held & waiting) > 0)
-        held &= ~self.governor.admit_returns(held, snapshot)
+        held &= ~self.ramp.claim_returns(held, snapshot)
         servers = np.flatnonzero(waiting & ~held & (self._released_at < now - ASK_AGAIN_S))
         self._released_at[servers] = now
         for server in servers.tolist():

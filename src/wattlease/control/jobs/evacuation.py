@@ -80,9 +80,9 @@ class Evacuation:
         scopes = self.schedules.current(snapshot).kept_down | {limit.scope for limit in acting}
         return not scopes.isdisjoint((int(self.allocations.inventory.hall[server]), WHOLE_SITE))
 
-    def parking_needs(self, starved: bool) -> ParkingNeeds:
+    def parking_needs(self) -> ParkingNeeds:
         next_up = self.promised.next_up | self.allocations.leaving
-        return ParkingNeeds(self.promised.spared, next_up, starved and self.parking)
+        return ParkingNeeds(self.promised.spared, next_up)
 
     def tick(self, snapshot: SiteSnapshot, resting: Mask) -> None:
         # A job whose saves fail is tried ever less often where it is, and leaves once one works.

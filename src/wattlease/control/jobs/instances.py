@@ -14,8 +14,9 @@ from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.jobs.failures import Failures
 from wattlease.control.outbox import Outbox
-from wattlease.control.power.governor import Governor
 from wattlease.control.power.load import SLIP_S
+from wattlease.control.ramp.claims import Cause
+from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
@@ -50,7 +51,7 @@ class InstanceReconciler:
     server_table: ServerTable
     grants: Grants
     copy_manager: CopyManager
-    governor: Governor
+    ramp: RampDesk
     decisions: Decisions
     clock: CalendarClock
     outbox: Outbox
@@ -133,7 +134,7 @@ class InstanceReconciler:
         overdue = job.then != "cancelled" and now > proof.since + SLIP_S / 2
         if overdue or self._owed[servers].any():
             return False
-        return self.governor.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
+        return self.ramp.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
@@ -227,7 +228,9 @@ class InstanceReconciler:
             return
         servers = np.array([server for server, _ in starts])
         reads = np.array([start.shard is not None for _, start in starts])
-        count = self.governor.claim(servers, self.inventory.checkpoint_w[servers] * reads, now)
+        count = self.ramp.claim(
+            Cause.START, servers, self.inventory.checkpoint_w[servers] * reads, now
+        )
         self._asked_at[servers[:count]] = now
         for server, start in starts[:count]:
             self.grants.give(server, start)

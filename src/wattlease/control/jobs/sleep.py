@@ -12,9 +12,10 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.outbox import Outbox
 from wattlease.control.power import gate
 from wattlease.control.power.arrivals import OFFER_LIFE_S
-from wattlease.control.power.governor import Governor
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
+from wattlease.control.ramp.claims import Cause
+from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
@@ -67,7 +68,7 @@ class SleepManager:
     server_table: ServerTable
     grants: Grants
     schedules: ScheduleSource
-    governor: Governor
+    ramp: RampDesk
     decisions: Decisions
     outbox: Outbox
     switched_off: Callable[[int], None]
@@ -237,7 +238,7 @@ class SleepManager:
         inventory = self.inventory
         servers = servers[: max(4, int(BOOT_SHARE * inventory.count))]
         rise_w = inventory.idle_w[servers] - inventory.off_w[servers]
-        for server in servers[: self.governor.claim(servers, rise_w, now)].tolist():
+        for server in servers[: self.ramp.claim(Cause.BOOT, servers, rise_w, now)].tolist():
             self._told_at[server] = now
             self.server_table.switches.lit(server)
             self.outbox.turn_on(inventory.names[server])

@@ -25,6 +25,8 @@ QUICKER = 0.25
 """Even this quantile must be slow: a cap that was ignored at first looks so too."""
 SLOW = 1.25
 """Times the rating. Under that, the samples' own error could explain it."""
+ALIKE = 0.75
+"""Times the rating. If even the quicker caps take this long, all are taken to move alike."""
 NEWS = 0.05
 """A slow finding is replaced by one that differs by this share."""
 
@@ -170,3 +172,7 @@ class CapSpeeds:
         untimed = np.full(len(self._names), self._loggable)
         untimed[list(self._logged())] = False
         inventory.untimed = untimed[inventory.type]
+        logged_s, least_s = self._logged(), ALIKE * inventory.ratings.cap_settle_s
+        inventory.timed_alike = np.array(
+            [logged_s.get(x, 0) > least_s for x in range(len(untimed))]
+        )

@@ -8,7 +8,7 @@ from wattlease.control.metering.cap_probes import CapProber
 from wattlease.control.metering.history import History
 from wattlease.control.metering.stop_probes import StopProber
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.governor import Governor
+from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -29,14 +29,14 @@ class Probes:
         grants: Grants,
         commitments: Commitments,
         history: History,
-        governor: Governor,
+        ramp: RampDesk,
         decisions: Decisions,
         rng: Random,
     ) -> None:
-        self._ledger, self._governor = allocations.ledger, governor
+        self._ledger, self._ramp = allocations.ledger, ramp
         self._commitments, self._history = commitments, history
         self.caps = CapProber(allocations, decisions)
-        self.stops = StopProber(allocations, grants, governor, decisions, rng)
+        self.stops = StopProber(allocations, grants, ramp, decisions, rng)
         self._seen_token = 0
         """Later instances have been placed since the last round."""
         self._placed_at = LONG_AGO
@@ -50,7 +50,7 @@ class Probes:
         now, last_token = snapshot.now, self._ledger.state.last_token
         if last_token != self._seen_token:
             self._seen_token, self._placed_at = last_token, now
-        starting = now < max(self._placed_at, self._governor.raised_at) + STARTING_S
+        starting = now < max(self._placed_at, self._ramp.raised_at) + STARTING_S
         free = self._is_free(now)
         # A reserve that is short already can only gain by more being measured.
         spare_w = NEVER if (spare_w := self._commitments.spare_load_w) < 0 else spare_w

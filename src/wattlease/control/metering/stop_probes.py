@@ -5,11 +5,11 @@ from random import Random
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
 from wattlease.control.metering.tries import Tries
-from wattlease.control.power.governor import Governor
-from wattlease.control.power.ramp import SUSTAINED
+from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.ripple import SLOTS
@@ -61,17 +61,17 @@ class StopProber:
         self,
         allocations: Allocations,
         grants: Grants,
-        governor: Governor,
+        ramp: RampDesk,
         decisions: Decisions,
         rng: Random,
     ) -> None:
-        self._allocations, self._grants, self._governor = allocations, grants, governor
+        self._allocations, self._grants, self._ramp = allocations, grants, ramp
         self._decisions, self._rng = decisions, Random(rng.getrandbits(64))
         self._open: dict[int, StopQuestion] = {}
         """By the server that is asked."""
         self._batch: dict[int, StopQuestion] = {}
         """The sliced jobs of one try. Their slices even each other out, so all stay paused until
-        all are in the log, and the governor can release them in balance."""
+        all are in the log, and the ramp can release them in balance."""
         self._ripple_w = 0.0
         """While the batch waits to begin: the room that it needs in the ramp."""
         self._found: Samples = {}
@@ -152,7 +152,7 @@ class StopProber:
         """Raises that were ordered since it was chosen have to land before its slices begin."""
         now, asked = snapshot.now, self._batch.keys() & self._open.keys()
         needed_w = self._ripple_w
-        if needed_w and needed_w <= self._governor.room_for_slices_w(needed_w, now):
+        if needed_w and needed_w <= self._ramp.room_for_slices_w(needed_w, now):
             self._ripple_w = 0.0
             for question in self._batch.values():
                 self._tries.note(question.paused, now)
@@ -184,12 +184,12 @@ class StopProber:
         asked = self._open | self._batch
         owed[units.row[[x for x in asked if allocations.head[x] >= 0]]] = False
         steps_w = units.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
-        room_w = self._governor.sure_ramp_w(snapshot) / SUSTAINED
+        room_w = self._ramp.sure_room_w(snapshot)
         owed &= _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
         owed &= _readable(snapshot) & (steps_w <= spare_w)
         able = owed & _at_work(snapshot) & (units.tally(~(snapshot.run & snapshot.running)) == 0)
         # While most of the ramp is taken, jobs are still coming up, and a pause would last long.
-        if able.any() and not wait and self._governor.free_ramp_w(now) > room_w / 2:
+        if able.any() and not wait and self._ramp.book.free_w(now) > room_w / 2:
             # The largest go first, since offers wait most for them.
             order = np.flatnonzero(able)[np.argsort(-steps_w[able], kind="stable")]
             if spare_w < NEVER:
@@ -215,7 +215,7 @@ class StopProber:
         # Slices that have yet to end have the room that new ones would need.
         if sliced[order].any() and left_w > 0 and not (self._batch or (stopped & sliced).any()):
             order = order[sliced[order]]
-            free_w = self._governor.room_for_slices_w(float(steps_w[order[0]]), snapshot.now)
+            free_w = self._ramp.room_for_slices_w(float(steps_w[order[0]]), snapshot.now)
             rows, self._ripple_w = _even(snapshot, order, left_w, min(free_w, room_w))
             for row in rows:
                 self._ask(snapshot, row, pause=True)
@@ -289,7 +289,7 @@ def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask
     inventory, heads = snapshot.inventory, snapshot.units.heads
     resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
     sliced = snapshot.allocations.duty[heads] > 0
-    return np.where(sliced, steps_w < room_w, resume_w <= inventory.site.ramp_mw_per_s * 1e6)
+    return np.where(sliced, steps_w < room_w, resume_w <= ramp_limit.largest_step_w(inventory.site))
 
 
 def _lone(snapshot: SiteSnapshot, steps_w: Floats) -> Mask:

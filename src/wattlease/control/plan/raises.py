@@ -9,7 +9,6 @@ from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
@@ -39,15 +38,21 @@ def rippling(draws: Draws) -> Mask:
     return draws.sliced & (draws.duty + draws.stop.overrun_s / PERIOD_S < 1)
 
 
+def light_phase_w(snapshot: SiteSnapshot) -> Floats:
+    """By server: under a cap this low its job does not swing, though its meter may read high."""
+    misread = snapshot.ratings.meter_bias + snapshot.ratings.meter_noise
+    return (snapshot.likely.high_w - snapshot.step_w) * (1 - misread)
+
+
 def wanted_raises(
-    snapshot: SiteSnapshot, server_table: ServerTable, plan: Plan, fine_halls: Ints, first: Mask
+    snapshot: SiteSnapshot, plan: Plan, fine_halls: Ints, first: Mask, parking: Mask
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
-    Paused servers among `first` go before all others.
+    Paused servers among `first` go before all others. Some of those must run for `parking`.
     """
     inventory, units, draws = snapshot.inventory, snapshot.units, snapshot.draws
-    goal_w = units.spread(plan.cap_w)
+    server_table, goal_w = snapshot.envelope.server_table, units.spread(plan.cap_w)
     below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
     below &= ~units.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
@@ -117,13 +122,16 @@ def wanted_raises(
     order = np.lexsort((row, -job_worth[row]))
     order = order[worthwhile[order]]
     raises = Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
-    return _with_waiting_ranks(raises, snapshot, first)
+    return _with_waiting_ranks(raises, snapshot, parking)
 
 
-def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
-    """Ranks that were resumed earlier wait for the last one, and may rise only with it."""
+def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, parking: Mask) -> Raises:
+    """Ranks that were resumed earlier wait for the last one, and may rise only with it.
+
+    A promise to park comes before the ramp limit, so such a job does not wait for that much room.
+    """
     units, at = snapshot.units, raises.servers
-    resumes = np.flatnonzero(~snapshot.run[at] & ~first[at])
+    resumes = np.flatnonzero(~snapshot.run[at] & ~parking[at])
     row = units.row[at[resumes]]
     last = np.diff(row, append=-1) != 0
     resumes, row = resumes[last], row[last]

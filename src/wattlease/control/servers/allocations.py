@@ -97,6 +97,8 @@ class Allocations(JobColumns):
             wait_s = min(wait_s, REHEARSAL_S) if job.awaits_rehearsal else wait_s
             due = job.checkpoint_at.timestamp() + wait_s
             self.checkpoint_due[servers[0]] = -NEVER if job.asks else due
+            saved = job.checkpoint and job.checkpoint.token == job.token
+            self.saved_s[servers[0]] = job.checkpoint_at.timestamp() if saved else -NEVER
 
     def _follow_rehearsal(self, job: JobRecord, servers: list[int]) -> None:
         traits = traits_of(job.spec, self.inventory.site, job.rehearsal == "passed")

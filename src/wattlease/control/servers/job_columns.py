@@ -15,7 +15,7 @@ from wattlease.control.units import Units
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.jobs import JobSpec
 
-_PASSING = "saves_fail", "leaving", "stopping", "ends_s", "checkpoint_due"
+_PASSING = "saves_fail", "leaving", "stopping", "ends_s", "checkpoint_due", "saved_s"
 """The columns that change while a job stays where it is. The rest change only with `layout`."""
 
 
@@ -56,6 +56,8 @@ class JobColumns:
         """When its time limit ends it, on the calendar."""
         self.checkpoint_every_s = np.zeros(count)
         self.checkpoint_due = np.full(count, NEVER)
+        self.saved_s = np.full(count, -NEVER)
+        """At a job's first server: when this instance last saved, on the calendar."""
         self.unparked = np.zeros(count, bool)
         self.leaving = np.zeros(count, bool)
         self.stopping = np.zeros(count, bool)

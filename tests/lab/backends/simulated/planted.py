@@ -2,7 +2,7 @@
 
 from wattlease.agent.core import Agent
 from wattlease.control.leader import Leader
-from wattlease.control.power.ramp import Ramp
+from wattlease.control.ramp.book import RampBook
 from wattlease.control.replica import Replica
 from wattlease.ledger.entries import JobStopped, JobStopping
 from wattlease.raft import Node
@@ -60,14 +60,14 @@ class RestartingLeader(Leader):
                     self.decisions.append(change, "", lambda: None)
 
 
-class BoundlessRamp(Ramp):
-    def take(self, quick_w, *_):
-        return len(quick_w)
+class BoundlessBook(RampBook):
+    def _grantable(self, claims, *_):
+        return len(claims)
 
 
 class BoundlessSuccessor(Leader):
-    def make_ramp(self, allocations, now):
-        return (Ramp if self.term == FIRST_TERM else BoundlessRamp)(allocations.inventory.site, now)
+    def book_type(self, site, now):
+        return (RampBook if self.term == FIRST_TERM else BoundlessBook)(site, now)
 
 
 def replica(**parts):

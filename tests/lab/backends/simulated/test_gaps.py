@@ -3,7 +3,7 @@
 import pytest
 
 from tests.control.power.test_gaps import RAMP_W, cut_as_slices_begin
-from wattlease.control.power.slice_keeper import SliceKeeper
+from wattlease.control.ramp.slice_keeper import SliceKeeper
 from wattlease_lab.checks import ramp
 from wattlease_lab.checks.findings import CheckTerms
 from wattlease_lab.record import DrillRecord, MeterTrace
@@ -13,7 +13,7 @@ from wattlease_lab.record import DrillRecord, MeterTrace
 @pytest.mark.parametrize("filled", [True, False])
 def test_the_first_beats_of_a_gap_are_excused_and_no_others(filled, monkeypatch):
     if not filled:
-        monkeypatch.setattr(SliceKeeper, "act", lambda *_: False)
+        monkeypatch.setattr(SliceKeeper, "act", lambda *_: (False, None))
     live, _ = cut_as_slices_begin(hold_s=12)
     live.wait(10)
     samples = [sample.values() for sample in live.cluster.samples if sample.t_s > 0]

@@ -4,7 +4,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.known.marks import known, require
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
@@ -12,7 +11,6 @@ from wattlease_lab.scenario.schema import JobGroup
 LIMIT_W = 12_500
 
 
-@known("it saves, and so comes back, at its present cap")
 def test_a_gang_that_idles_in_its_save_comes_back_within_the_limit():
     jobs = (JobGroup("work", 1, nodes=3, checkpoint_every_s=1e6),)
     live = LiveSite(6, jobs=jobs, layout={"ramp_mw_per_s": LIMIT_W / 1e6})
@@ -22,7 +20,7 @@ def test_a_gang_that_idles_in_its_save_comes_back_within_the_limit():
         live.wait(0.01)
         if physics.moving[gang].any():
             break
-    require(physics.moving[gang].any(), "it never began to save")
+    assert physics.moving[gang].any(), "it never began to save"
     for profile in (replace(WORK, busy_w=GPU.idle_w), WORK):
         for column in gang:
             physics.load(column, profile, 0.0)

@@ -1,0 +1,255 @@
+"""The one book of rises. In every window of time, all claims together fit in the ramp limit.
+
+There are two exceptions, without which a small site would never get its jobs back. Ordered rises
+keep a least pace even if the standing claims could fill the limit by themselves. And one server's
+rise that is larger than all the room goes alone, when nothing else is booked.
+"""
+
+from bisect import bisect_left
+from math import ceil, sqrt
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats
+from wattlease.control.ramp.claims import Cause, Claims, Course, Priority, StandingClaims, Swings
+from wattlease.control.ramp.forecast import (
+    CASES,
+    SLOTS,
+    USUAL,
+    Forecast,
+    Settling,
+    landing_w,
+    widened,
+)
+from wattlease.control.ramp_limit import USABLE, RampWindow
+from wattlease.model.draws import lasting_failed_cap_chance
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime, Ratings
+
+SUSTAINED = 0.5
+"""Rises come in whole servers and whole rounds, which can waste up to the rest of the room."""
+LEAST = 0.2
+"""Jobs come back at this share of the limit even if their own swings could fill it."""
+SLOWEST = 0.05
+"""They come back slower, down to this share, where that leaves room for the largest swing."""
+HOPELESS = 1.1, 1.5
+"""A swing of this many times the limit breaks it alone, so the pace goes back up to `LEAST`."""
+NEARLY_CLEAR = 0.1
+"""With no more of the room booked, a gang that does not fit is split: waiting would not help."""
+ASKS_AGAIN_S = 2.0
+"""A claim that was refused keeps its place for this long, within which its owner asks again."""
+_IS_USUAL = (np.arange(CASES) == USUAL)[:, None]
+
+
+class _Wait(NamedTuple):
+    """A claim that was refused."""
+
+    priority: Priority
+    until: LeaseTime
+    for_overdue: bool
+    """It will not fit until overdue rises have come, however long it waits."""
+
+
+class _Page:
+    """The part of the book for one of the site's limits, such as 1 MW in any second."""
+
+    def __init__(self, window: RampWindow, site: Site, now: LeaseTime) -> None:
+        self.span_s, self.limit_w = window
+        self.usable_w = min(USABLE * self.limit_w, self.limit_w - _unseen_w(site, self.limit_w))
+        self.forecast = Forecast(self.span_s, _settling(site.ratings), now)
+
+    def rooms_w(self, swings: Swings, ripple_w: float) -> Floats:
+        """What these leave for ordered rises: a row for each case, and a column for each swing."""
+        limit_w, wild_w = self.limit_w, swings.wild_w
+        # The least pace is smooth in the swing, so that a meter's error changes it little.
+        wild = USABLE - LEAST, USABLE - SLOWEST, *HOPELESS
+        least_w = limit_w * np.interp(wild_w / limit_w, wild, (LEAST, SLOWEST, SLOWEST, LEAST))
+        usual_w = np.maximum(self.usable_w - swings.wildest_w, least_w)
+        # Rises that all land at their worst, during the wildest swing, would take two rare things.
+        rooms_w = np.where(_IS_USUAL, usual_w, np.maximum(limit_w - wild_w, usual_w))
+        return np.maximum(rooms_w - ripple_w, SLOWEST * limit_w)
+
+    def fitting(self, claims: Claims, rooms_w: Floats, booked_w: Floats) -> int:
+        """How many of these fit, from the front. `rooms_w` has a column for each claim."""
+        shares = self.forecast.shares(claims.earliest, claims.latest)
+        booked_w = widened(booked_w, shares.shape[2])[:, : shares.shape[2]]
+        sums_w = np.cumsum(claims.watts, axis=1)
+        # A window can be overfull, since a standing claim grows without asking.
+        free_w, lost_w = (rooms_w[:, :1] - booked_w).clip(0), rooms_w[:, :1] - rooms_w[:, 1:]
+
+        def too_much(last: int) -> bool:
+            return bool((landing_w(sums_w[:, last], shares) + lost_w[:, last, None] > free_w).any())
+
+        return bisect_left(range(len(claims)), True, key=too_much)
+
+
+class RampBook:
+    def __init__(self, site: Site, now: LeaseTime) -> None:
+        self._pages = [_Page(window, site, now) for window in ramp_limit.windows(site)]
+        self._second = self._pages[0]
+        self.since, self._late_s = now, site.timing.raise_s
+        self._waits: dict[Cause, _Wait] = {}
+        self._inherit()
+        # Until the site has been looked at, its swings may be of any size.
+        self.stand(StandingClaims(Swings(*np.full(3, np.inf))), site.ratings, now)
+
+    def _inherit(self) -> None:
+        """The last leader may have been filling every window until this one took over."""
+        for page in self._pages:
+            page.forecast.assume_spent(USABLE * page.limit_w, self.since, self._late_s)
+
+    def stand(self, standing: StandingClaims, ratings: Ratings, now: LeaseTime) -> None:
+        """Replace the standing claims. `ratings` are as the hardware has been measured."""
+        self.standing = standing
+        self._rooms_w = [page.rooms_w(standing.swings, standing.ripple_w) for page in self._pages]
+        rated_anew = _settling(ratings) != self._second.forecast.settling
+        for page in self._pages:
+            page.forecast.advance(now)
+            page.forecast.settling = _settling(ratings)
+        if rated_anew:
+            self._inherit()
+
+    def add_overdue(self, more_w: float) -> None:
+        """A save has been let in since the standing claims were last replaced."""
+        self.standing = self.standing._replace(overdue_w=self.standing.overdue_w + more_w)
+
+    def grant(self, claims: Claims, now: LeaseTime, may_go_alone: bool = True) -> int:
+        """Book as many of these claims as fit, from the front, and return how many that is."""
+        for page in self._pages:
+            page.forecast.advance(now)
+        self.withdraw(claims.cause)
+        count = self._grantable(claims, now, may_go_alone)
+        if count < len(claims) and claims.priority != Priority.FILLS_GAP:
+            self.note_wait(claims.cause, claims.priority, now, self._awaits_overdue(claims, count))
+        if count:
+            self._add(claims.watts[:, :count].sum(axis=1), claims.earliest, claims.latest)
+        return count
+
+    def narrow(self, granted: Claims, begun_by: Floats) -> None:
+        """These claims' rises are now known to have begun by these times, one for each."""
+        for forecast in (page.forecast for page in self._pages):
+            was = forecast.shares(granted.earliest, granted.latest)
+            change_w = -landing_w(granted.watts.sum(axis=1), was)
+            latest = np.minimum(forecast.rounded(begun_by.clip(granted.earliest)), granted.latest)
+            for each in np.unique(latest).tolist():
+                shares = forecast.shares(granted.earliest, each)
+                by_course_w = granted.watts[:, latest == each].sum(axis=1)
+                change_w[:, : shares.shape[2]] += landing_w(by_course_w, shares)
+            forecast.add(change_w)
+
+    def note_wait(
+        self, cause: Cause, priority: Priority, now: LeaseTime, for_overdue: bool = False
+    ) -> None:
+        self._waits[cause] = _Wait(priority, now + ASKS_AGAIN_S, for_overdue)
+
+    def withdraw(self, cause: Cause) -> None:
+        """Whatever this cause was waiting for is no longer wanted."""
+        self._waits.pop(cause, None)
+
+    def is_outranked(self, priority: Priority, now: LeaseTime) -> bool:
+        return any(wait.priority > priority and now < wait.until for wait in self._waits.values())
+
+    def is_held_up_by_overdue(self, now: LeaseTime) -> bool:
+        """Whether a claim can have room only once overdue rises have come."""
+        return any(wait.for_overdue and now < wait.until for wait in self._waits.values())
+
+    @property
+    def room_w(self) -> float:
+        """What the swings and the ripple leave of a second."""
+        return float(self._rooms_w[0][USUAL, 0])
+
+    def free_w(self, now: LeaseTime) -> float:
+        """What the booked rises leave of that. Overdue rises have a claim on it."""
+        return min(
+            float((rooms_w[:, 0] - page.forecast.ahead_w(now).max(axis=1, initial=0)).min())
+            for page, rooms_w in zip(self._pages, self._rooms_w, strict=True)
+        )
+
+    def is_clear(self, now: LeaseTime) -> bool:
+        """Whether every ordered rise has landed, and lies a whole second back."""
+        return not self._second.forecast.ahead_w(now).size
+
+    def sure_w_per_s(self, swings: Swings) -> float:
+        """The pace that rises of any course keep up beside these swings. Promises rest on it."""
+        paces = []
+        for page in self._pages:
+            spans_s = page.span_s + (self._late_s + page.span_s / SLOTS) * ~_IS_USUAL
+            paces.append(float((page.rooms_w(swings, 0.0) / spans_s).min()))
+        return SUSTAINED * min(paces)
+
+    def most_rise_w(self, now: LeaseTime) -> float:
+        """By all claims, at their worst: how far power can have risen in the second until now."""
+        page, (swings, ripple_w, overdue_w) = self._second, self.standing
+        ordered_w = page.forecast.ahead_w(now)[:, :2].max(initial=0)
+        slack_w = page.limit_w - page.usable_w
+        return float(ordered_w + swings.total_w + ripple_w + overdue_w + slack_w)
+
+    def _grantable(self, claims: Claims, now: LeaseTime, may_go_alone: bool) -> int:
+        sums_w = np.cumsum(claims.watts.sum(axis=0))
+        if claims.priority == Priority.FILLS_GAP:
+            room_w = self.standing.ripple_w + max(self.free_w(now), 0.0)
+            return int(sums_w.searchsorted(room_w, side="right"))
+        if self.is_outranked(claims.priority, now):
+            # A start with nothing to read is no rise. Even a raise of no watts may free a swing.
+            return int(sums_w.searchsorted(0, side="right")) * (claims.cause != Cause.RAISE)
+        count = self._in_whole_gangs(claims, self._fitting(claims, booked=True))
+        alone = may_go_alone and self.is_clear(now) and not self._overdue_w(claims)
+        return max(count, min(len(claims), int(alone)))
+
+    def _in_whole_gangs(self, claims: Claims, count: int) -> int:
+        """Ranks wait for each other and then rise together, so a gang goes whole if it ever can."""
+        if claims.unit is None or count == len(claims):
+            return count
+        whole = int(np.argmax(claims.unit == claims.unit[count]))
+        taken_w = self._second.forecast.booked_w.max(initial=0)
+        # Its last rank will need the whole book, and the first must not wait for a save meanwhile.
+        taken_w += self._overdue_w(claims) * bool(claims.watts[Course.STEP, count])
+        return whole if whole or taken_w > NEARLY_CLEAR * self.room_w else count
+
+    def _fitting(self, claims: Claims, booked: bool) -> int:
+        """Beside the standing claims, and beside what is `booked` or else in an empty book."""
+        count = len(claims)
+        for page, room_w in zip(self._pages, self._rooms_w, strict=True):
+            rooms_w = np.repeat(room_w, len(claims) + 1, axis=1)
+            if claims.swings is not None:
+                after_w = page.rooms_w(claims.swings, self.standing.ripple_w)
+                rooms_w[:, 1:] = np.minimum.accumulate(np.minimum(after_w, room_w), axis=1)
+            rooms_w[:, 1:] -= claims.rippled_w
+            rooms_w -= self._overdue_w(claims)
+            count = min(count, page.fitting(claims, rooms_w, page.forecast.booked_w * booked))
+        return count
+
+    def _overdue_w(self, claims: Claims) -> float:
+        """A save's writes come before its return. A promise cannot wait for a slow program."""
+        exempt = claims.cause == Cause.WRITE or claims.priority > Priority.ORDINARY
+        return 0.0 if exempt else self.standing.overdue_w
+
+    def _awaits_overdue(self, claims: Claims, granted: int) -> bool:
+        if granted or not self._overdue_w(claims):
+            return False
+        first = 1 if claims.unit is None else np.count_nonzero(claims.unit == claims.unit[0])
+        return bool(self._fitting(claims, booked=False) < first)
+
+    def _add(self, by_course_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> None:
+        for page in self._pages:
+            page.forecast.add(landing_w(by_course_w, page.forecast.shares(earliest, latest)))
+
+
+def _settling(ratings: Ratings) -> Settling:
+    return Settling(ratings.pause_settle_s, ratings.cap_settle_s)
+
+
+def _unseen_w(site: Site, limit_w: float) -> float:
+    """What a window's resumes can add where caps failed unseen, on servers that were paused.
+
+    On a small site one such server is more than the usual slack.
+    """
+    failed = lasting_failed_cap_chance(site.ratings)
+    worst_w = 0.0
+    for kind in site.server_types:
+        resumes = limit_w / max(kind.min_cap_w - kind.idle_w, 1.0)
+        surprises = min(ceil(resumes * failed + 4 * sqrt(resumes * failed)), resumes)
+        worst_w = max(worst_w, surprises * (kind.peak_w - kind.min_cap_w))
+    return min(worst_w, limit_w / 2)

@@ -1,0 +1,125 @@
+"""What a rise tells the book about itself: how large it is, when it comes, and how it ranks."""
+
+from dataclasses import dataclass
+from enum import Enum, IntEnum, auto
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints
+from wattlease.model.timing import LeaseTime
+
+
+class Cause(Enum):
+    """Who hands in a claim."""
+
+    RAISE = auto()
+    """A higher cap, a resume or a launch, which a lease orders."""
+    START = auto()
+    """A server reads its job's checkpoint."""
+    WRITE = auto()
+    """A server writes one."""
+    BOOT = auto()
+    OTHER_SCHEDULER = auto()
+    """Another scheduler starts a job."""
+    SHIFT = auto()
+    """A job's slices move to another phase, and run in both phases for a while."""
+    PROBE = auto()
+    """Jobs are sliced in order to measure their stops."""
+
+
+class Priority(IntEnum):
+    """While a claim waits for room, none of a lower priority is granted."""
+
+    ORDINARY = auto()
+    PROMISED = auto()
+    """A promise to the grid rests on it, as when a job must run and save in order to be parked."""
+    FILLS_GAP = auto()
+    """It evens out the slices, so it may also use the room that their ripple claims."""
+
+
+class Course(IntEnum):
+    """How a rise lands, once it has begun."""
+
+    STEP = 0
+    """At any speed, within the time that a resume is rated to take."""
+    CAP = 1
+    """At any speed, within the time that a cap is rated to take."""
+    TIMED_CAP = 2
+    """At the same speed as every other cap of this course, since they were timed alike."""
+
+
+class Swings(NamedTuple):
+    """The steps that jobs take by themselves. Each field is a number, or has one for each claim."""
+
+    total_w: Floats | float = 0.0
+    widest_w: Floats | float = 0.0
+    variance: Floats | float = 0.0
+    """Of the rise that they make together in one second, in watts squared."""
+
+    @classmethod
+    def of(cls, steps_w: Floats, period_s: Floats) -> "Swings":
+        variance = (steps_w * steps_w * chance_of_a_step(period_s)).sum()
+        return cls(float(steps_w.sum()), float(steps_w.max(initial=0)), float(variance))
+
+    @property
+    def wild_w(self) -> Floats:
+        """What they often add in a second. A slow swing has little variance, yet comes at once."""
+        return np.minimum(np.maximum(self.widest_w, 2 * np.sqrt(self.variance)), self.total_w)
+
+    @property
+    def wildest_w(self) -> Floats:
+        """The most that they add in a second: four deviations, or the widest step and two."""
+        return np.minimum(self.wild_w + 2 * np.sqrt(self.variance), self.total_w)
+
+
+def chance_of_a_step(period_s: Floats) -> Floats:
+    """In any one second. A job steps twice in each period."""
+    return np.minimum(2 / period_s, 1)
+
+
+class StandingClaims(NamedTuple):
+    """The rises that no order marks. Each may come at any moment, so every window bears them."""
+
+    swings: Swings = Swings()
+    """Of jobs, and of load that belongs to no known job."""
+    ripple_w: float = 0.0
+    """Of the slices, from their lowest recent trough to their peak."""
+    overdue_w: float = 0.0
+    """Of jobs that have yet to come back from a save, and of caps that are seen to rise late."""
+
+
+@dataclass(frozen=True)
+class Claims:
+    """A queue of rises that ask for room. The book grants them from the front."""
+
+    cause: Cause
+    watts: Floats
+    """A row for each `Course`, and a column for each claim."""
+    earliest: LeaseTime
+    latest: LeaseTime
+    """Each rise begins between these two times."""
+    priority: Priority = Priority.ORDINARY
+    unit: Ints | None = None
+    """The job of each claim. A job's claims lie together, and are granted together if they fit."""
+    swings: Swings | None = None
+    """The site's swings after each claim: a cap that is lifted no longer holds one down."""
+    rippled_w: Floats | float = 0.0
+    """What the ripple has grown by after each claim: a job that is released leaves a gap."""
+
+    @classmethod
+    def steps(
+        cls,
+        cause: Cause,
+        each_w: Floats,
+        earliest: LeaseTime,
+        latest: LeaseTime,
+        priority: Priority = Priority.ORDINARY,
+    ) -> "Claims":
+        """Rises that may come all at once, such as boots."""
+        watts = np.zeros((len(Course), len(each_w)))
+        watts[Course.STEP] = each_w
+        return cls(cause, watts, earliest, latest, priority)
+
+    def __len__(self) -> int:
+        return self.watts.shape[1]

@@ -1,0 +1,211 @@
+"""Where the rest of the leader hands in its claims to raise power.
+
+Once a round, `grant` takes the raises that the plan wants. Between rounds, jobs, sleep and the
+other scheduler claim room for the rises that take no lease. The desk gives no orders itself.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.plan.raises import Raises
+from wattlease.control.plan.rooms import WantedRises
+from wattlease.control.ramp.book import SUSTAINED, RampBook
+from wattlease.control.ramp.claims import Cause, Claims, Priority, StandingClaims
+from wattlease.control.ramp.headroom import Headroom
+from wattlease.control.ramp.queue import RaiseQueue, as_claims, line_up
+from wattlease.control.ramp.ripple import SiteRipple, Troughs
+from wattlease.control.ramp.saves import SaveClaims
+from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
+from wattlease.control.ramp.strays import StraySwings
+from wattlease.control.ramp.swings import HeldSwings, awaited_writes_w, free_swings
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
+from wattlease.model.timing import LeaseTime
+
+
+class GrantedRises(NamedTuple):
+    """The orders that a round at the desk asks for."""
+
+    raises: Raises
+    shifts: ShiftOrders | None
+    capped: Ints
+    """The servers whose caps must fall to `capped_w` before their jobs save."""
+    capped_w: Floats
+
+
+class RampDesk:
+    def __init__(self, inventory: Inventory, server_table: ServerTable, book: RampBook) -> None:
+        self.book = book
+        self._raise_s = inventory.site.timing.raise_s
+        self._headroom = Headroom(inventory)
+        self._strays = StraySwings(inventory)
+        self._saves = SaveClaims(book, inventory.count)
+        self._troughs = Troughs(1 + self._raise_s)
+        self.slices = SliceKeeper(server_table, book, inventory.count)
+        self._unanswered: list[tuple[Claims, Ints]] = []
+        """The raises that may yet begin, with their servers."""
+        self._capped_for_save = np.zeros(inventory.count, bool)
+        """Its cap is down only for a save, which is no sign that the site is held back."""
+        self.waiting = True
+        """Some raise is wanted, and has yet to be ordered."""
+        self.waiting_w: Floats = np.zeros(inventory.count)
+        """By server: the rises that are wanted and not yet ordered or not yet acknowledged."""
+        self.raised_at = book.since
+
+    @property
+    def stray_step_w(self) -> float:
+        """The largest step that load of no known job may take."""
+        return self._strays.step_w
+
+    def grant(self, snapshot: SiteSnapshot, wanted: WantedRises, may_raise: bool) -> GrantedRises:
+        """Renew the standing claims, and grant as many of the wanted raises as then fit."""
+        self._headroom.renew(wanted.rooms, snapshot.run & ~wanted.run, snapshot.now)
+        swings, ripple = self._renew_standing_claims(snapshot, wanted.run)
+        self._narrow_answered(snapshot)
+        ceiling_w = self._saves.ceiling_w
+        raises = wanted.raises[wanted.raises.cap_w <= ceiling_w[wanted.raises.servers]]
+        capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
+        self._note_wanted(snapshot, raises, capped)
+        self.book.withdraw(Cause.RAISE)
+        busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
+        queue = line_up(
+            raises[: 0 if busy else None], snapshot, ripple, wanted.first, wanted.slices_stay
+        )
+        granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
+        if not self._capped_for_save[granted.servers].all():
+            self.raised_at = snapshot.now
+        return GrantedRises(granted, shifts, capped, ceiling_w[capped])
+
+    def claim(
+        self,
+        cause: Cause,
+        servers: Ints,
+        each_w: Floats,
+        now: LeaseTime,
+        priority: Priority = Priority.ORDINARY,
+    ) -> int:
+        """Room for rises that take no lease, such as boots. Returns how many servers get it."""
+        fit = self._headroom.fitting(servers, each_w)
+        claims = Claims.steps(cause, each_w[:fit], now, now + self._raise_s, priority)
+        count = self.book.grant(claims, now)
+        if count == fit < len(servers):
+            self.book.note_wait(cause, priority, now)
+        self._headroom.spend(servers[:count], each_w[:count])
+        return count
+
+    def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
+        """The same for a start that another scheduler will place, and we will see only later."""
+        claims = Claims.steps(Cause.OTHER_SCHEDULER, np.array([rise_w]), now, now + self._raise_s)
+        if not (self._headroom.fits_anywhere(rise_w, now) and self.book.grant(claims, now)):
+            return False
+        self._headroom.spend_anywhere(rise_w, now, now + within_s)
+        return True
+
+    def claim_saves(self, heads: Ints, snapshot: SiteSnapshot, pressing: Mask) -> Ints:
+        """The jobs, by their first servers, that there is room to bring back from a save."""
+        return self._saves.claim_saves(heads, snapshot, pressing, self.waiting)
+
+    def claim_returns(self, held: Mask, snapshot: SiteSnapshot) -> Mask:
+        """Those of these servers that may be released now. Their jobs' moves have been dropped."""
+        return self._saves.claim_returns(held, snapshot)
+
+    def room_for_slices_w(self, least_w: float, now: LeaseTime) -> float:
+        """What a probe's slices may add to the ripple. If it is under `least_w`, new saves wait."""
+        room_w = self.book.free_w(now) - self._saves.claimed_w
+        if room_w < least_w and self._saves.claimed_w:
+            self.book.note_wait(Cause.PROBE, Priority.ORDINARY, now, for_overdue=True)
+        return room_w
+
+    def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
+        """The pace that rises keep up over many seconds, whatever jobs swing."""
+        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
+
+    def sure_room_w(self, snapshot: SiteSnapshot) -> float:
+        """The room in a second on which that pace rests."""
+        return self.sure_w_per_s(snapshot) / SUSTAINED
+
+    def _renew_standing_claims(
+        self, snapshot: SiteSnapshot, run: Mask
+    ) -> tuple[HeldSwings, SiteRipple]:
+        self._saves.watch(snapshot)
+        self._strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
+        swings = HeldSwings(snapshot, self.stray_step_w)
+        ripple = SiteRipple(snapshot, run, self.stray_step_w)
+        standing = StandingClaims(
+            swings.claim,
+            self._troughs.claim_w(ripple, snapshot.now),
+            self._saves.claimed_w + _late_caps_w(snapshot),
+        )
+        self.book.stand(standing, snapshot.ratings, snapshot.now)
+        return swings, ripple
+
+    def _narrow_answered(self, snapshot: SiteSnapshot) -> None:
+        """A raise began before the report that acknowledges it, so later windows are rid of it."""
+        standing, unanswered = snapshot.envelope.standing, []
+        for claims, servers in self._unanswered:
+            open_ = standing.rising[servers]
+            if not open_.all():
+                answered = replace(claims, watts=claims.watts[:, ~open_])
+                self.book.narrow(answered, standing.heard[servers[~open_]])
+            if open_.any() and snapshot.now < claims.latest:
+                unanswered.append((replace(claims, watts=claims.watts[:, open_]), servers[open_]))
+        self._unanswered = unanswered
+
+    def _note_wanted(self, snapshot: SiteSnapshot, raises: Raises, capped: Ints) -> None:
+        self._capped_for_save &= (snapshot.cap_w < snapshot.inventory.peak_w) & snapshot.run
+        self._capped_for_save[capped] = True
+        self._capped_for_save &= not self._headroom.rooms
+        self.waiting = not self._capped_for_save[raises.servers].all()
+        self.waiting_w = snapshot.top_w * snapshot.envelope.standing.rising
+        self.waiting_w[raises.servers] = raises.level_w
+
+    def _grant_raises(
+        self,
+        queue: RaiseQueue,
+        snapshot: SiteSnapshot,
+        wanted: WantedRises,
+        swings: HeldSwings,
+        ripple: SiteRipple,
+    ) -> Raises:
+        book, now = self.book, snapshot.now
+        raises = self._headroom.fitting_raises(queue.raises, snapshot, wanted.first)
+        priority = Priority.FILLS_GAP if queue.fills_gap else Priority.ORDINARY
+        if (promised := wanted.first[raises.servers] & ~snapshot.run[raises.servers]).any():
+            raises, priority = raises[promised], max(priority, Priority.PROMISED)
+        if not len(raises.servers):
+            return raises
+        # In a clear book the first raise goes whatever its size, so it must choose its moment.
+        alone = book.is_clear(now) and not queue.fills_gap
+        if alone and not ripple.is_good_moment(raises[:1], queue.needed):
+            return raises[:0]
+        # A probe's slices end soon, and then there is more room.
+        alone = alone and not (wanted.measuring.any() and ripple.shapes_w.any())
+        alone = alone and (priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot))
+        claims = as_claims(raises, snapshot, priority, swings, ripple)
+        raises = raises[: book.grant(claims, now, alone)]
+        if count := len(raises.servers):
+            self._unanswered.append(
+                (replace(claims, watts=claims.watts[:, :count]), raises.servers)
+            )
+            self._headroom.spend_on_raises(raises, snapshot)
+        return raises
+
+
+def _fits_beside_writes(raises: Raises, snapshot: SiteSnapshot) -> bool:
+    """Whether the first resume could bear a save that begins on top of it."""
+    writes_w = float(snapshot.units.sum(awaited_writes_w(snapshot)).max(initial=0))
+    largest_w = ramp_limit.largest_step_w(snapshot.inventory.site)
+    return not (writes_w and raises.quick_w[0]) or raises.quick_w[0] + writes_w <= largest_w
+
+
+def _late_caps_w(snapshot: SiteSnapshot) -> float:
+    """The book has a raise down for its rated time, so what comes later needs a new claim."""
+    envelope, known = snapshot.envelope, snapshot.controlled & snapshot.measured
+    # A raise straight to the peak is of a job whose draw is not yet known, and may stop anywhere.
+    known &= envelope.standing.cap_w < snapshot.inventory.peak_w
+    return envelope.changes.late_rises_w(envelope.standing, snapshot.likely, known)

@@ -1,0 +1,99 @@
+"""What the limits of events leave for rises. A claim needs room here as well as in the book."""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
+from wattlease.control.bounds.allowances import SIGMAS
+from wattlease.control.plan.launches import in_one_go
+from wattlease.control.plan.raises import Raises
+from wattlease.control.plan.rooms import LimitRoom
+from wattlease.control.ramp.releases import ripple_peak_change_w
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.draws import lasting_failed_cap_chance
+from wattlease.model.timing import LeaseTime
+
+SOON_S = 30.0
+WARY_S = 60.0
+MORE_ROOM = 1.25
+"""A frozen job that was resumed, and paused again within `SOON_S`, needs this many times its rise
+for `WARY_S`. At a target that only just has room for it, meters' noise would have it flap."""
+
+
+class Headroom:
+    def __init__(self, inventory: Inventory) -> None:
+        self._inventory = inventory
+        self.rooms: tuple[LimitRoom, ...] = ()
+        self._spare_w: Floats = np.zeros(0)
+        """For each room: what the rises that were granted since this round's plan have left."""
+        self._unseen: list[tuple[LeaseTime, float]] = []
+        """The starts that another scheduler was granted, until they must have shown."""
+        self._resumed_at, self._relapsed_at = np.full((2, inventory.count), LONG_AGO)
+
+    def renew(self, rooms: tuple[LimitRoom, ...], paused: Mask, now: LeaseTime) -> None:
+        """Take up a new plan, which has just `paused` these servers."""
+        self.rooms, self._spare_w = rooms, np.array([room.spare_w for room in rooms])
+        at = np.flatnonzero(paused)
+        self._relapsed_at[at[self._resumed_at[at] > now - SOON_S]] = now
+
+    def fitting(self, servers: Ints, each_w: Floats) -> int:
+        """How many of these rises, which take no lease, fit under every limit."""
+        counts = (
+            fitting(each_w * self._inventory.within(room.scope)[servers], spare_w)
+            for room, spare_w in zip(self.rooms, self._spare_w.tolist(), strict=True)
+        )
+        return min(counts, default=len(servers))
+
+    def spend(self, servers: Ints, each_w: Floats) -> None:
+        for index, room in enumerate(self.rooms):
+            self._spare_w[index] -= each_w[self._inventory.within(room.scope)[servers]].sum()
+
+    def fits_anywhere(self, rise_w: float, now: LeaseTime) -> bool:
+        """Whether a start fits, wherever another scheduler places it. Running jobs come first."""
+        needed_w = rise_w + sum(unseen_w for until, unseen_w in self._unseen if now < until)
+        owed_w = np.array([room.owed_w for room in self.rooms])
+        return bool((self._spare_w - owed_w >= needed_w).all())
+
+    def spend_anywhere(self, rise_w: float, now: LeaseTime, shown_by: LeaseTime) -> None:
+        self._unseen = [*(each for each in self._unseen if now < each[0]), (shown_by, rise_w)]
+
+    def fitting_raises(self, raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
+        """Under each limit, these raises as far as they fit. One that is `first` cannot flap."""
+        for room in self.rooms:
+            if not len(at := raises.servers):
+                break
+            inside = self._inventory.within(room.scope)[at]
+            wary = (self._relapsed_at[at] > snapshot.now - WARY_S) & ~snapshot.run[at] & ~first[at]
+            needed_w = np.cumsum(raises.level_w * np.where(wary, MORE_ROOM, 1) * inside)
+            # A job that is released takes its slices' share of the ripple's peak with it.
+            peak_w = ripple_peak_change_w(raises, snapshot, room.scope)
+            most_w = np.minimum(
+                room.raises_w + np.clip(-peak_w, 0, room.rippled_w),
+                room.safe_w - hidden_w(snapshot, raises, room.scope) - peak_w,
+            )
+            fits = np.logical_and.accumulate(needed_w <= most_w)
+            raises = raises[fits[in_one_go(snapshot, at)] | ~inside]
+        return raises
+
+    def spend_on_raises(self, raises: Raises, snapshot: SiteSnapshot) -> None:
+        self.spend(at := raises.servers, raises.level_w)
+        if self.rooms:
+            self._resumed_at[at[~snapshot.run[at] & (snapshot.draws.duty[at] == 0)]] = snapshot.now
+
+
+def hidden_w(snapshot: SiteSnapshot, raises: Raises, scope: int) -> Floats:
+    """After each raise: the most that caps which no meter has checked yet could let through.
+
+    A paused server does not show that its cap failed. On a small site one is more than the slack.
+    """
+    draws, inside = snapshot.draws, snapshot.inventory.within(scope)
+    most_w = np.minimum(draws.high_w + snapshot.inventory.checkpoint_w, snapshot.inventory.peak_w)
+    gap_w = np.maximum(most_w - snapshot.cap_w, 0) * (inside & snapshot.has_job & ~draws.capless)
+    unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
+    resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
+    one_w = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
+    all_w, squares = (np.cumsum(resumed_w**n) + (gap_w[unchecked] ** n).sum() for n in (1, 2))
+    failed = lasting_failed_cap_chance(snapshot.ratings)
+    likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
+    worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
+    return worst_w

@@ -1,0 +1,88 @@
+"""Turning the raises that a plan wants into claims: which may go now, and in what order."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Mask
+from wattlease.control.plan.raises import Raises
+from wattlease.control.ramp.claims import Cause, Claims, Course, Priority
+from wattlease.control.ramp.releases import in_balance, mending, ripple_growth_w
+from wattlease.control.ramp.ripple import SiteRipple
+from wattlease.control.ramp.swings import HeldSwings
+from wattlease.control.servers.snapshot import SiteSnapshot
+
+
+class RaiseQueue(NamedTuple):
+    raises: Raises
+    fills_gap: bool
+    """They end slices that make the ripple too large, each during its own slice."""
+    needed: bool
+    """The first goes even if the ripple has no room for it, since waiting would not help."""
+
+
+def line_up(
+    raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask, slices_stay: bool
+) -> RaiseQueue:
+    """The raises that may go beside the slices, in an order that keeps the slices even."""
+    if not (len(raises.servers) and ripple.slicing.any()):
+        return RaiseQueue(raises, fills_gap=False, needed=True)
+    if ripple.can_be_ended:
+        raises = raises[~_waits_for_slices_to_end(raises, snapshot, ripple, first)]
+    # Slices must end somehow, unless a limit keeps others that they would leave uneven.
+    needed = bool(first[raises.servers].any() or not slices_stay)
+    if len((mends := mending(raises, snapshot, ripple.known_w)).servers):
+        return RaiseQueue(mends, fills_gap=True, needed=needed)
+    return RaiseQueue(in_balance(raises, snapshot, ripple.known_w, needed), False, needed)
+
+
+def as_claims(
+    raises: Raises,
+    snapshot: SiteSnapshot,
+    priority: Priority,
+    swings: HeldSwings,
+    ripple: SiteRipple,
+) -> Claims:
+    """Each begins as its agent takes the raise, which expires if that is too late."""
+    at, inventory = raises.servers, snapshot.inventory
+    timed = inventory.timed_alike[inventory.type[at]]
+    watts = np.empty((len(Course), len(at)))
+    watts[Course.STEP] = raises.quick_w
+    watts[Course.CAP], watts[Course.TIMED_CAP] = raises.slow_w * ~timed, raises.slow_w * timed
+    return Claims(
+        Cause.RAISE,
+        watts,
+        snapshot.now,
+        snapshot.now + inventory.site.timing.raise_s,
+        priority,
+        snapshot.units.row[at],
+        swings.after_each(raises),
+        ripple_growth_w(raises, snapshot, ripple.known_w),
+    )
+
+
+def _waits_for_slices_to_end(
+    raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask
+) -> Mask:
+    """The raises that have no room beside the ripple, or that free a swing which has none.
+
+    One that ends slices cannot wait for that, and nor can one that comes `first`.
+    """
+    draws, units, site, at = snapshot.draws, snapshot.units, snapshot.inventory.site, raises.servers
+    row, running = units.row[at], snapshot.run[at]
+    # The ripple can grow to its most as jobs are released, and a freed swing is not taken back.
+    widest_w = ramp_limit.largest_step_w(site) - ramp_limit.most_ripple_w(site)
+    wide = units.size[row] * (draws.high_w[at] - draws.low_w[at]) > widest_w
+    waits: Mask = running & wide & (raises.cap_w > draws.low_w[at])
+    if (first[at] & draws.sliced[at] & ~running).any():
+        waits |= running  # Other slices may have to end before that job's can.
+    if (wakes := ~(running | draws.sliced[at] | first[at])).any():
+        too_large = np.zeros(units.count, bool)
+        too_large[row[wakes][ripple.fit_at_no_moment(raises.quick_w[wakes])]] = True
+        if np.ptp(ripple.known_w) > snapshot.slices_room_w:
+            steps_w = units.sum(2 * draws.swing_w(snapshot.cap_w, snapshot.has_job))
+            still = units.tally(snapshot.run | draws.sliced | first) == 0
+            too_large |= still & (steps_w > widest_w)
+        waits |= wakes & too_large[row]
+    return waits

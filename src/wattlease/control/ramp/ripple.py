@@ -1,0 +1,178 @@
+"""The standing claim of the slices' ripple, and the moments at which a rise fits beside it.
+
+The book takes the ripple at its worst, but never leaves ordered rises with nothing, since slices
+end only by rises. So a rise that goes alone also has to choose a good moment of the slices' period.
+"""
+
+from collections import deque
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.plan.raises import Raises, rippling
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.ripple import SLOTS, Pulses
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.stops import StopCurve
+from wattlease.model.slices import PERIOD_S, SLOT_S
+from wattlease.model.timing import LeaseTime
+
+BLUR_SIGMAS = 2.0
+SECOND = round(1 / SLOT_S)
+A_ROUND = round(0.25 / SLOT_S)
+"""In slots. The best stretch of a period is this long, so that a round falls within it."""
+
+
+class SiteRipple:
+    """The whole site's ripple, once this round's orders have landed. `run` is as they say."""
+
+    def __init__(self, snapshot: SiteSnapshot, run: Mask, stray_step_w: float) -> None:
+        self._snapshot, self._run, self._stray_step_w = snapshot, run, stray_step_w
+        self.slicing: Mask = snapshot.draws.sliced & ~run
+        changed = (run != snapshot.run).any()
+        self.known_w = (snapshot.pulses_under(run) if changed else snapshot.pulses).ripple_w()
+        """By slot: of the slices that have been measured, on servers that have been heard."""
+
+    @cached_property
+    def lasting(self) -> Pulses:
+        return self._snapshot.lasting_pulses(self._run)
+
+    @cached_property
+    def can_be_ended(self) -> bool:
+        """Whether any server that can be reached is sliced."""
+        return bool((self.slicing & self._snapshot.responsive).any())
+
+    @cached_property
+    def shapes_w(self) -> Floats:
+        """A row for each shape that it may truly have, with the slices that are not known."""
+        snapshot = self._snapshot
+        paused = ~((snapshot.silent & snapshot.top_run) | (~snapshot.silent & self._run))
+        all_w = _with_unheard_w(self.known_w + _unmeasured_ripple_w(snapshot, paused), snapshot)
+        if not all_w.any():
+            return all_w[None]
+        lasting_w = all_w - self.known_w + self.lasting.ripple_w()
+        former_w = snapshot.former_slices_w(WHOLE_SITE)
+        return np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
+
+    @cached_property
+    def peak_w(self) -> float:
+        return float(self.shapes_w.max()) + self._blur_w if self.shapes_w.any() else 0.0
+
+    def is_good_moment(self, one: Raises, needed: bool) -> bool:
+        """Whether this raise, given now, fits beside each shape.
+
+        One that is `needed` goes at the best moment of the period, though it fits at none.
+        """
+        snapshot = self._snapshot
+        shapes_w = np.vstack([self.shapes_w, self.shapes_w + _unconfirmed_ripple_w(snapshot)])
+        if not shapes_w.any():
+            return True
+        rise_w = float(one.quick_w[0] + one.slow_w[0])
+        # No slice that it ends is taller than its server's peak.
+        if np.ptp(shapes_w) + rise_w + snapshot.inventory.peak_w[one.servers[0]] <= self._room_w:
+            return True
+        resumed = np.zeros(snapshot.inventory.count, bool)
+        resumed[one.servers] = ~snapshot.run[one.servers]
+        ended_w = snapshot.draws.pulses(snapshot.units, snapshot.cap_w, resumed).ripple_w()
+        added_w = rise_w - ended_w - _unmeasured_ripple_w(snapshot, resumed)
+        rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in shapes_w], axis=0)
+        slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
+        return bool(rises_w[slot] <= max(self._room_w, needed * _best_w(rises_w)))
+
+    def fit_at_no_moment(self, steps_w: Floats) -> Mask:
+        if steps_w.max(initial=0) + np.ptp(self.shapes_w) <= self._room_w:
+            return np.zeros(len(steps_w), bool)
+        rises_w = np.max([_steepest_w(x, x, self._snapshot) for x in self.shapes_w], axis=0)
+        return steps_w > self._room_w - _best_w(rises_w)
+
+    @cached_property
+    def _room_w(self) -> float:
+        """For the ripple and one rise together."""
+        snapshot = self._snapshot
+        widest_w = float(snapshot.units.sum(snapshot.step_w).max(initial=self._stray_step_w))
+        return ramp_limit.step_beside_w(snapshot.inventory.site, widest_w + self._blur_w)
+
+    @cached_property
+    def _blur_w(self) -> float:
+        """What the errors of servers' clocks may add to a rise, by moving their slices' edges."""
+        snapshot = self._snapshot
+        pulses, error_s = snapshot.pulses, snapshot.ratings.clock_error_s
+        edge_s = np.maximum(pulses.edge_s, error_s + 1e-9)
+        # Each of a rise's two ends can lie on either edge of each server's pulse.
+        squares = (pulses.height_w * error_s / edge_s) ** 2 / 3 / snapshot.units.size
+        return BLUR_SIGMAS * float(np.sqrt((squares * 4 * edge_s / PERIOD_S).sum()))
+
+
+class Troughs:
+    """The ripple's low points of the last `span_s`. A rise counts from them after slices end."""
+
+    def __init__(self, span_s: float) -> None:
+        self._span_s = span_s
+        self._ended: deque[tuple[LeaseTime, float]] = deque()
+        self._trough_w = 0.0
+
+    def claim_w(self, ripple: SiteRipple, now: LeaseTime) -> float:
+        """Note this round's ripple, and return its claim: from the lowest trough to its peak."""
+        self._ended.append((now, self._trough_w))
+        while self._ended[0][0] < now - self._span_s:
+            self._ended.popleft()
+        self._trough_w = float(ripple.shapes_w.min())
+        return ripple.peak_w - min(self._trough_w, *(trough_w for _, trough_w in self._ended))
+
+
+def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
+    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
+    draws = snapshot.draws
+    unknown = paused & (draws.duty > 0)
+    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
+        return 0.0
+    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+    return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
+
+
+def _with_unheard_w(ripple_w: Floats, snapshot: SiteSnapshot) -> Floats:
+    """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
+
+    That counts where it would outgrow its room: their bounds take them to be running.
+    """
+    unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
+    if not (ripple_w.any() and unheard.any()):
+        return ripple_w
+    pulses = snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unheard)
+    wider_w = ripple_w + pulses.ripple_w()
+    outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
+    return wider_w if outgrown else ripple_w
+
+
+def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
+    """Of silent servers that count as running, and yet may have been told to slice."""
+    told = ~snapshot.run | snapshot.envelope.standing.doubted
+    unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
+    if not unsure.any():
+        return 0.0
+    return snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unsure).ripple_w()
+
+
+def _best_w(rises_w: Floats) -> float:
+    return float(_ahead(rises_w, np.arange(A_ROUND)).max(axis=1).min())
+
+
+def _steepest_w(before_w: Floats, after_w: Floats, snapshot: SiteSnapshot) -> Floats:
+    """By the slot in which a change is ordered: the largest rise in a second that spans it."""
+    late_s = snapshot.inventory.site.timing.raise_s + snapshot.ratings.pause_settle_s
+    landing = round(late_s / SLOT_S)
+    tops_w = _ahead(after_w, np.arange(landing + SECOND + 1))
+    rises_w = [
+        top_w - _ahead(before_w, np.arange(end - SECOND, min(end, landing) + 1)).min(axis=1)
+        for end, top_w in enumerate(tops_w.T)
+    ]
+    steepest_w: Floats = np.max(rises_w, axis=0)
+    return steepest_w
+
+
+def _ahead(by_slot_w: Floats, offsets: Ints) -> Floats:
+    """A row for each slot, with the values at these offsets from it."""
+    return by_slot_w[np.add.outer(np.arange(SLOTS), offsets) % SLOTS]

@@ -1,0 +1,203 @@
+"""The standing claim of jobs that have yet to come back from a save.
+
+A program that saves may fall to idle, and rises again when it likes: no order marks that moment.
+So its whole draw is claimed before the save begins, and until a reading shows it at work again.
+A job whose draw is too large for any claim is first capped to a size that fits, and stays so until
+it is back. A job that is held for a move needs the same only if the move is dropped.
+"""
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, fitting
+from wattlease.control.ramp.book import RampBook
+from wattlease.control.ramp.claims import Priority
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model import leases
+from wattlease.model.leases import Phase
+from wattlease.model.stop_curves import AT_WORK
+
+SHARE = 0.5
+"""Of the book's room: the most that routine saves may claim, unless one job alone needs more."""
+PROMPT_S = 10.0
+"""A job that is still at work this long after it was asked claims nothing until it is seen to stop.
+Those that wait minutes for a safe point would otherwise keep all others from their checkpoints."""
+PATIENCE_S = 60.0
+"""A job that stays low for this long after its save is taken to want no more."""
+LINGER_S = 1.0
+"""Its rise may have come just before the reading that shows it, and is part of a whole second."""
+CAP_TRIES = 4
+"""A save waits for this many checks of its cap. After that the job's work comes before the ramp."""
+
+
+class SaveClaims:
+    def __init__(self, book: RampBook, servers: int) -> None:
+        self._book = book
+        self._token = np.zeros(servers, np.uint32)
+        """Of the instance that has yet to come back; 0 if none."""
+        self._asked_at, self._saving_at, self._claimed_until = np.full((3, servers), LONG_AGO)
+        self._before_w = np.full(servers, NEVER)
+        """What it drew as it was asked, if it was in a light phase. It comes back to that."""
+        self.ceiling_w = np.full(servers, NEVER, np.float32)
+        """The highest cap that it may have until it is back."""
+        self._unbegun = np.zeros(servers, bool)
+        """It has its claim, and waits for its cap to bite or for earlier rises to land."""
+        self._holding, self._returning = np.zeros((2, servers), bool)
+        """Its move was dropped, and it has yet to be given a claim, or has been."""
+        self._unheard = np.ones(servers, bool)
+        """This leader has yet to hear from it."""
+        self.claimed_w = 0.0
+
+    def watch(self, snapshot: SiteSnapshot) -> None:
+        """Follow the saves by the servers' reports, which also show those of an earlier leader."""
+        heard = snapshot.responsive & snapshot.current
+        saving = (snapshot.phase == Phase.SAVING) & ~self._holding
+        saving |= (snapshot.phase == Phase.HELD) & self._returning
+        saving = np.flatnonzero((saving | self._lately_saved(snapshot)) & heard)
+        self._open(saving[self._token[saving] != snapshot.allocations.token[saving]], snapshot)
+        self._saving_at[saving] = snapshot.now
+        if len(at := np.flatnonzero(self._token != 0)):
+            self._follow(at, snapshot)
+        claimed = np.flatnonzero(self._claimed_until > snapshot.now)
+        self.claimed_w = float(_rise_w(snapshot, claimed).sum())
+
+    def claim_saves(
+        self, heads: Ints, snapshot: SiteSnapshot, pressing: Mask, raises_wait: bool
+    ) -> Ints:
+        """Those of these jobs, by their first servers, that may begin a save now.
+
+        Raises go first, unless a save is `pressing`. Even those give way to a rise that needs all
+        the room, or unbroken saves would keep it out for ever.
+        """
+        book, now, new = self._book, snapshot.now, ~self._unbegun[heads]
+        new &= not (book.is_held_up_by_overdue(now) and self._are_brief(snapshot))
+        new &= not book.is_outranked(Priority.ORDINARY, now)
+        new &= pressing | (book.free_w(now) >= SHARE * book.room_w)
+        self._claim(heads[new], snapshot, pressing[new] | (not raises_wait))
+        return self._begin(heads, snapshot)
+
+    def claim_returns(self, held: Mask, snapshot: SiteSnapshot) -> Mask:
+        """Those of these servers that may be released now. Their jobs' moves have been dropped."""
+        units, paused = snapshot.units, held & ~snapshot.top_run
+        held = held & ~paused  # A paused job comes back only by a raise, which has its own claim.
+        if held.any():
+            heads = units.heads[held[units.heads]]
+            new = heads[~self._returning[heads]]
+            claimed = self._claim(new, snapshot, np.ones(len(new), bool))
+            self._returning[claimed], self._before_w[claimed] = True, NEVER
+            self._begin(heads, snapshot)
+        self._holding = held & ~self._returning
+        return paused | (held & self._returning & ~self._unbegun)
+
+    def _claim(self, heads: Ints, snapshot: SiteSnapshot, may_be_large: Mask) -> Ints:
+        """Claim room for the first of these jobs, and return the servers of those that got it."""
+        if not len(heads):
+            return heads
+        units, share_w = snapshot.units, SHARE * self._book.room_w
+        rises_w = units.sum(_rise_w(snapshot, slice(None)))[units.row[heads]]
+        able = (rises_w <= share_w) | may_be_large
+        heads, rises_w = heads[able], rises_w[able]
+        count = max(fitting(rises_w, share_w - self.claimed_w), not self.claimed_w)
+        at = _servers_of(heads[:count], snapshot)
+        # One that is not yet back from its last save does not show what it will come back to.
+        seen = at[snapshot.verified[at] & (self._token[at] != snapshot.allocations.token[at])]
+        light = seen[~_at_work(snapshot.envelope.mean_w[seen], snapshot, seen, NEVER)]
+        self._open(at, snapshot)
+        self._unbegun[at], self._before_w[light] = True, snapshot.envelope.mean_w[light]
+        self.claimed_w += (more_w := float(rises_w[:count].sum()))
+        self._book.add_overdue(more_w)
+        return at
+
+    def _begin(self, heads: Ints, snapshot: SiteSnapshot) -> Ints:
+        """Those of these jobs whose claims now have their room, and whose caps have bitten."""
+        if not len(heads := heads[self._unbegun[heads]]):
+            return heads
+        book, now, at = self._book, snapshot.now, _servers_of(heads, snapshot)
+        self._saving_at[at] = now  # A claim that is no longer asked for ends at the next reading.
+        if book.free_w(now) < self.claimed_w and not book.is_clear(now):
+            return heads[:0]
+        heads = heads[~np.isin(heads, snapshot.units.head[at[self._awaits_cap(at, snapshot)]])]
+        at = _servers_of(heads, snapshot)
+        self._unbegun[at], self._asked_at[at] = False, now
+        return heads
+
+    def _awaits_cap(self, at: Ints, snapshot: SiteSnapshot) -> Mask:
+        flags, ceiling_w = snapshot.flags[at], self.ceiling_w[at]
+        bitten = (snapshot.top_cap_w[at] <= ceiling_w + 1) & snapshot.verified[at]
+        bitten &= flags & leases.OVER_CAP == 0
+        hopeless = self._asked_at[at] + CAP_TRIES * snapshot.ratings.cap_check_s < snapshot.now
+        return (ceiling_w < NEVER) & ~(bitten | hopeless | (flags & leases.STUCK != 0))
+
+    def _open(self, at: Ints, snapshot: SiteSnapshot) -> None:
+        if len(at):
+            self._token[at] = snapshot.allocations.token[at]
+            self._asked_at[at] = self._saving_at[at] = snapshot.now
+            self._before_w[at], self.ceiling_w[at] = NEVER, self._fitting_cap_w(at, snapshot)
+
+    def _fitting_cap_w(self, at: Ints, snapshot: SiteSnapshot) -> Floats:
+        """The cap under which each one's job comes back within the limit.
+
+        It is infinite if the job needs none, may have none, or would pass the limit under any.
+        """
+        inventory, units, standing = snapshot.inventory, snapshot.units, self._book.standing
+        size, idle_w, least_w = (
+            units.size[units.row[at]],
+            inventory.idle_w[at],
+            snapshot.least_cap_w[at],
+        )
+        others_w = np.maximum(standing.swings.total_w - size * snapshot.step_w[at], 0)
+        beside_w = np.minimum(standing.swings.wild_w, others_w) + standing.ripple_w
+        largest_w = ramp_limit.largest_step_w(inventory.site)
+        needed = size * (snapshot.draws.high_w[at] - idle_w) + beside_w > largest_w
+        helps = (size * (least_w - idle_w) <= largest_w) & (least_w < snapshot.draws.high_w[at])
+        cap_w = idle_w + (ramp_limit.step_beside_w(inventory.site, 0) - beside_w) / size
+        return np.where(needed & helps, np.maximum(cap_w, least_w), NEVER)
+
+    def _follow(self, at: Ints, snapshot: SiteSnapshot) -> None:
+        now, readings = snapshot.now, snapshot.envelope.server_table.readings
+        at_work = _at_work(readings["draw_w"][at], snapshot, at, self._before_w[at])
+        shown = readings["heard"][at] > self._saving_at[at] + snapshot.ratings.meter_lag_s
+        # One that is leaving does not come back, and a paused one only by a raise.
+        stays = (snapshot.staying[at] | self._returning[at]) & ~self._holding[at]
+        stays &= (snapshot.allocations.token[at] == self._token[at]) & snapshot.top_run[at]
+        away = stays & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
+        back = at[~away]
+        self._token[back] = self._returning[back] = self._unbegun[back] = 0
+        self.ceiling_w[back] = NEVER
+        claims = away & (self._unbegun[at] | ~(at_work & (now > self._asked_at[at] + PROMPT_S)))
+        until = np.where(claims, NEVER, np.minimum(self._claimed_until[at], now + LINGER_S))
+        self._claimed_until[at] = np.where(stays, until, LONG_AGO)
+
+    def _lately_saved(self, snapshot: SiteSnapshot) -> Mask | bool:
+        """Of the servers that are heard for the first time: the log shows a save that just ended.
+
+        Such a job may still be starting again, though its reports no longer say that it saves.
+        """
+        if not (new := self._unheard & snapshot.responsive).any():
+            return False
+        self._unheard &= ~new
+        units, saved_s = snapshot.units, snapshot.allocations.saved_s
+        return new & units.servers(saved_s[units.heads] > snapshot.calendar_s - PATIENCE_S)
+
+    def _are_brief(self, snapshot: SiteSnapshot) -> bool:
+        """Whether the saves that have claims may be expected to give them up soon."""
+        now = snapshot.now
+        return bool((self._asked_at[self._claimed_until > now] > now - PATIENCE_S).all())
+
+
+def _servers_of(heads: Ints, snapshot: SiteSnapshot) -> Ints:
+    units = snapshot.units
+    chosen = np.zeros(units.count, bool)
+    chosen[units.row[heads]] = True
+    return np.flatnonzero(units.servers(chosen))
+
+
+def _rise_w(snapshot: SiteSnapshot, at: Ints | slice) -> Floats:
+    top_w = np.minimum(snapshot.draws.high_w[at], snapshot.top_cap_w[at])
+    return top_w - snapshot.inventory.idle_w[at]
+
+
+def _at_work(draw_w: Floats, snapshot: SiteSnapshot, at: Ints, before_w: Floats | float) -> Mask:
+    usual_w = np.minimum(np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at]), before_w)
+    idle_w = snapshot.inventory.idle_w[at]
+    return np.greater_equal(draw_w - idle_w, AT_WORK * (usual_w - idle_w))

@@ -1,0 +1,74 @@
+"""The standing claim of the steps that jobs take by themselves.
+
+A job steps between a light phase and a heavy one. A pause, or a cap under its light phase, holds
+that swing down, so it claims no room until the raise that frees it, which must have room for it.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, between, select
+from wattlease.control.plan.raises import Raises, light_phase_w
+from wattlease.control.ramp.claims import Swings, chance_of_a_step
+from wattlease.control.ramp.strays import MEMORY_S
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import Phase
+
+
+class HeldSwings:
+    """The site's swings under the caps and pauses that are in force."""
+
+    def __init__(self, snapshot: SiteSnapshot, stray_step_w: float) -> None:
+        self._snapshot = snapshot
+        self._cap_w = _cap_in_force_w(snapshot)
+        self._light_w = light_phase_w(snapshot)
+        at_work = snapshot.top_run | snapshot.draws.sliced
+        self._step_w = between(self._cap_w - self._light_w, 0, snapshot.step_w) * at_work
+        self.unit_steps_w = snapshot.units.sum(self._step_w + awaited_writes_w(snapshot))
+        self.claim = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
+
+    def after_each(self, raises: Raises) -> Swings:
+        """The site's swings once each of these raises, and all before it, have landed."""
+        snapshot, at = self._snapshot, raises.servers
+        cap_w, row = np.maximum(raises.cap_w, self._cap_w[at]), snapshot.units.row[at]
+        step_w = between(cap_w - self._light_w[at], 0, snapshot.step_w[at])
+        freed_w = (step_w - self._step_w[at]).astype(float)
+        all_freed_w = np.cumsum(freed_w)
+        # A job's raises lie together, so its own part is what has been freed since its first.
+        begins = np.diff(row, prepend=-1) != 0
+        own_w = all_freed_w - np.maximum.accumulate((all_freed_w - freed_w) * begins)
+        unit_w = self.unit_steps_w[row] + own_w
+        grown = (2 * unit_w - freed_w) * freed_w * chance_of_a_step(snapshot.job_period_s[row])
+        return Swings(
+            self.claim.total_w + all_freed_w,
+            np.maximum(np.maximum.accumulate(unit_w), self.claim.widest_w),
+            self.claim.variance + np.cumsum(grown),
+        )
+
+
+def free_swings(snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
+    """The site's swings with nothing holding them down."""
+    steps_w = snapshot.units.sum(snapshot.step_w + awaited_writes_w(snapshot))
+    return _with_strays(steps_w, snapshot, stray_step_w)
+
+
+def awaited_writes_w(snapshot: SiteSnapshot) -> Floats:
+    """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
+    waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
+    return snapshot.inventory.checkpoint_w * waiting
+
+
+def _with_strays(steps_w: Floats, snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
+    """All load of no known job counts as one more job, with a slow swing."""
+    return Swings.of(np.append(steps_w, stray_step_w), np.append(snapshot.job_period_s, MEMORY_S))
+
+
+def _cap_in_force_w(snapshot: SiteSnapshot) -> Floats:
+    """By server: the cap that is known to hold its job down. Infinite if there is none."""
+    envelope, ratings, cap_w = snapshot.envelope, snapshot.ratings, snapshot.top_cap_w
+    # A job that reads well under its cap has gone lighter, so its whole swing may fit under that.
+    misread = 2 * (ratings.meter_bias + ratings.meter_noise) + 1e-3
+    loose = snapshot.verified & snapshot.running & (envelope.mean_w < cap_w * (1 - misread))
+    cap_w = select(snapshot.measured & ~(snapshot.draws.capless | loose), cap_w, np.inf)
+    moving = np.flatnonzero(snapshot.changed_at > snapshot.now - ratings.cap_settle_s)
+    cap_w[moving] = np.maximum(cap_w[moving], envelope.changes.falling_cap_w(moving, snapshot.now))
+    return cap_w
