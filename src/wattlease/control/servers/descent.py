@@ -1,13 +1,14 @@
 """How power falls after an order, or without one. Promising and shedding both rest on this."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, between, pick, select
 from wattlease.control.bounds.allowances import Risks
+from wattlease.control.frozen import derived
+from wattlease.control.remembered import remembered
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.ripple import Pulses, clipped_slice
 from wattlease.control.servers.stops import StopCurve
@@ -36,7 +37,7 @@ class _Residue(NamedTuple):
     """For how long in each period it draws as if running."""
 
 
-@dataclass
+@dataclass(frozen=True, eq=False)
 class Draws:
     """What each server draws under a given cap. A level is the mean over a swing or a slice."""
 
@@ -56,54 +57,62 @@ class Draws:
     settle_s: float
     """How long a draw takes to follow a stop or a resume, once that has taken hold."""
 
+    def __getitem__(self, servers: Ints) -> "Draws":
+        """Of only these servers."""
+        watts = (pick(each, servers) for each in (self.rest_w, self.low_w, self.high_w))
+        rest_w, low_w, high_w = watts
+        capless, blind, empty = (pick(x, servers) for x in (self.capless, self.blind, self.empty))
+        duty, phase_s = pick(self.duty, servers), pick(self.phase_s, servers)
+        stop = StopCurve(*(pick(each, servers) for each in self.stop))
+        return Draws(
+            rest_w, low_w, high_w, capless, blind, empty, duty, phase_s, stop, self.settle_s
+        )
+
     def running_w(self, cap_w: Floats) -> Floats:
-        cap_w = np.where(self.capless, self.high_w, cap_w)
-        return level_under_cap_w(self.low_w, self.high_w, cap_w)
+        return level_under_cap_w(self.low_w, self.high_w, self._in_effect_w(cap_w))
 
     def stopped_w(self, cap_w: Floats) -> Floats:
         """While a lease says pause: what a stop leaves, and the mean of its slices."""
-        if self._residue is None:
-            return self.rest_w
-        base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
-        return base_w + height_w * (length_s * (1 / PERIOD_S))
+        return self.rest_w if self._stops_fully else self._with_residue_w(cap_w)
 
     def level_w(self, cap_w: Floats, run: Mask) -> Floats:
         """With its job running, or else paused."""
         if (run := run | self.blind).all():
             return self.running_w(cap_w)
-        return np.where(run, self.running_w(cap_w), self.stopped_w(cap_w))
+        # Running servers' caps change often. Without them, the stopped levels are remembered.
+        return select(run, self.running_w(cap_w), self.stopped_w(cap_w * ~run))
 
     def occupied_w(self, cap_w: Floats, busy: Mask) -> Floats:
         """With its job running, or else gone."""
-        return np.where(busy | self.blind, self.running_w(cap_w), self.rest_w)
+        return select(busy | self.blind, self.running_w(cap_w), self.rest_w)
 
     def swing_w(self, cap_w: Floats, run: Mask) -> Floats:
         """How far a job goes either side of its level. A sliced one swings while it runs."""
-        cap_w, share = np.where(self.capless, self.high_w, cap_w), run | self.blind
-        swing_w = (np.clip(cap_w, self.low_w, self.high_w) - self.low_w) / 2
+        swing_w = (between(self._in_effect_w(cap_w), self.low_w, self.high_w) - self.low_w) / 2
+        share = run | self.blind
         return swing_w * (np.maximum(share, self.running_share) if self.sliced.any() else share)
 
-    @cached_property
+    @derived
     def running_share(self) -> Floats:
         """Of the time for which a paused server draws as if running."""
         sliced_s = self.duty * PERIOD_S + self.stop.overrun_s + self.settle_s
         return np.minimum(sliced_s / PERIOD_S, 1) * self.sliced
 
-    @cached_property
+    @derived
     def sliced(self) -> Mask:
         """A pause leaves its job running in slices."""
         return (self.duty > 0) & ~self.empty
 
     def trough_w(self, cap_w: Floats) -> Floats:
         """The least that a paused server draws: between slices, if it has any."""
-        if self._residue is None:
+        if self._stops_fully:
             return self.rest_w
         base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
         return base_w + height_w * (length_s >= PERIOD_S)
 
     def above_mean_w(self, cap_w: Floats, stopped_s: Floats) -> Floats:
         """How far a sliced server is over `stopped_w`, this long after a slice was told to end."""
-        if self._residue is None:
+        if self._stops_fully:
             return np.zeros_like(self.rest_w)
         _, height_w, length_s, edge_s = self._slice(self._residue, cap_w)
         since_s = (stopped_s + self.duty * PERIOD_S) % PERIOD_S
@@ -116,13 +125,18 @@ class Draws:
 
     def pulses(self, units: Units, cap_w: Floats, paused: Mask) -> Pulses:
         """By job: the slices of these servers under these caps."""
-        if self._residue is None:
+        if self._stops_fully:
             return Pulses(*np.zeros((4, units.count)))
+        slicing = paused & self.sliced & ~self.blind
+        return self._pulses(units, cap_w * slicing, slicing)
+
+    @remembered
+    def _pulses(self, units: Units, cap_w: Floats, slicing: Mask) -> Pulses:
         # The ripple is highest at the top of a swing.
         swing_w = (self.high_w - self.low_w) / 2 * self.sliced
         residue = self._residue._replace(span_w=self._residue.span_w + swing_w)
         _, height_w, length_s, edge_s = self._slice(residue, cap_w)
-        height_w *= paused & self.sliced & ~self.blind & (length_s < PERIOD_S)
+        height_w *= slicing & (length_s < PERIOD_S)
         total_w = units.sum(height_w)
         length_s, edge_s = (
             units.sum(height_w * each_s) / np.maximum(total_w, 1e-9)
@@ -130,11 +144,26 @@ class Draws:
         )
         return Pulses(self.phase_s[units.heads], length_s, edge_s, total_w)
 
-    @cached_property
-    def _residue(self) -> _Residue | None:
-        """None if every pause goes all the way to rest."""
-        if not (self.sliced.any() or self.stop.left.any()):
-            return None
+    @remembered
+    def _with_residue_w(self, cap_w: Floats) -> Floats:
+        base_w, height_w, length_s, _ = self._slice(self._residue, cap_w)
+        return base_w + height_w * (length_s * (1 / PERIOD_S))
+
+    def _in_effect_w(self, cap_w: Floats) -> Floats:
+        return np.maximum(cap_w, self._uncappable_w)
+
+    @derived
+    def _uncappable_w(self) -> Floats:
+        """What no cap takes: its draw at rest, or all of its draw if its cap has failed."""
+        return select(self.capless, self.high_w, self.rest_w)
+
+    @derived
+    def _stops_fully(self) -> bool:
+        """Every pause goes all the way to rest."""
+        return not (self.sliced.any() or self.stop.left.any())
+
+    @derived
+    def _residue(self) -> _Residue:
         busy_w = (self.low_w + self.high_w) / 2
         base_w = self.rest_w + (busy_w - self.rest_w) * (self.stop.left * ~self.empty)
         run_s = np.minimum(self.duty * PERIOD_S + self.stop.overrun_s, PERIOD_S)
@@ -142,7 +171,7 @@ class Draws:
 
     def _slice(self, residue: _Residue, cap_w: Floats) -> tuple[Floats, Floats, Floats, Floats]:
         """Its base and its pulse's height, length and edge."""
-        cap_w = np.where(self.capless, self.high_w, np.maximum(cap_w, self.rest_w))
+        cap_w = self._in_effect_w(cap_w)
         base_w = np.minimum(residue.base_w, cap_w)
         length_s, edge_s, height_w = clipped_slice(
             residue.span_w, cap_w - base_w, residue.run_s, self.settle_s

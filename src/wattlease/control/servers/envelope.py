@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, between
 from wattlease.control.bounds.allowances import Risks
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
@@ -62,7 +62,7 @@ class Envelope:
         granted_w = np.maximum(standing.cap_w, self.server_table.rise_cap_w)
         self.top_cap_w = np.where(standing.doubted, peak_w, granted_w)
         self.copying = np.flatnonzero(self._may_copy())
-        self.top_w = np.maximum(self._most_w(self.top_cap_w), self._unexplained_w())
+        self.top_w = np.maximum(self.most_w(self.top_cap_w), self._unexplained_w())
         """The highest level that it has reported or may have been granted."""
 
     def high(self, at: LeaseTime) -> Outlook:
@@ -155,7 +155,7 @@ class Envelope:
     @cached_property
     def leaseless_w(self) -> Floats:
         """Its level once its lease has ended and its cap has settled."""
-        return self._most_w(np.minimum(self.inventory.safe_cap_w, self.top_cap_w))
+        return self.most_w(np.minimum(self.inventory.safe_cap_w, self.top_cap_w))
 
     @cached_property
     def loosest_cap_w(self) -> Floats:
@@ -179,14 +179,20 @@ class Envelope:
         told = unstarted | standing.doubted
         return (told | (phase == Phase.FETCHING) | (phase == Phase.SAVING)) & ~standing.off
 
-    def _most_w(self, cap_w: Floats) -> Floats:
-        inventory, at = self.inventory, self.copying
-        # A server that is off, unless we keep it so, can boot at any time.
-        booted_w = inventory.idle_w * ~self.standing.kept_off
-        most_w: Floats = np.maximum(self.draws.level_w(cap_w, self.top_run), booted_w)
-        room_w = np.where(self.draws.capless[at], inventory.peak_w[at], cap_w[at]) - most_w[at]
-        most_w[at] += np.clip(room_w, 0, inventory.checkpoint_w[at])
+    def most_w(self, cap_w: Floats) -> Floats:
+        """Its highest level under these caps, if its job runs whenever it may."""
+        most_w: Floats = self.draws.level_w(cap_w, self.top_run)
+        if self.standing.off.any():  # One that is off, unless we keep it so, can boot at any time.
+            most_w = np.maximum(most_w, self.inventory.idle_w * ~self.standing.kept_off)
+        self.add_checkpoints(most_w, cap_w)
         return most_w
+
+    def add_checkpoints(self, level_w: Floats, cap_w: Floats, among: Mask | None = None) -> None:
+        """Add, in place, what the servers draw that may be copying one, up to these caps."""
+        inventory, at = self.inventory, self.copying
+        if len(at := at if among is None else at[among[at]]):
+            room_w = np.where(self.draws.capless[at], inventory.peak_w[at], cap_w[at]) - level_w[at]
+            level_w[at] += between(room_w, 0, inventory.checkpoint_w[at])
 
     def _high(self, at: LeaseTime) -> Outlook:
         level_w, unsure = self.top_w.copy(), self._unsure
@@ -223,7 +229,7 @@ class Envelope:
     @cached_property
     def _failed_w(self) -> Floats:
         """Its level if no cap has taken since its meter last proved one."""
-        return self._most_w(np.maximum(self.changes.proved_cap_w, self.top_cap_w))
+        return self.most_w(np.maximum(self.changes.proved_cap_w, self.top_cap_w))
 
     @cached_property
     def _was_w(self) -> Floats:
