@@ -39,6 +39,19 @@ def thawed(value: Value) -> Value:
     return other
 
 
+def shared(value: Value) -> Value:
+    """A frozen copy that costs nothing. The original must call `unshare` before its next write."""
+    return freeze(alias(value))
+
+
+def unshare(value: object, *names: str) -> None:
+    """Make these arrays of an object writable, by copying those that a frozen copy shares."""
+    attributes = vars(value)
+    for name in names:
+        if not attributes[name].flags.writeable:
+            attributes[name] = attributes[name].copy()
+
+
 class derived(Generic[Value]):
     """A `cached_property` of a frozen value, whose arrays are read-only too."""
 

@@ -17,8 +17,13 @@ def test_one_server_that_saw_less_does_not_lower_its_gang(period_s, seen_w, watc
     work = JobProfile("work", GPU.name, 6000, 0.5, swing=0.1, swing_period_s=period_s)
     live = LiveSite(4, workloads=(work,), jobs=(JobGroup("work", 1, nodes=4),))
     snapshot = live.snapshot()
-    readings = snapshot.envelope.server_table.readings.copy()
-    readings[["want_w", "peak_w", "watched_s"]] = 6000, 6600, 100
-    readings[["want_w", "peak_w", "watched_s"]][0] = seen_w, seen_w, watched_s
+    readings = {
+        name: np.array([first, rest, rest, rest], np.float32)
+        for name, first, rest in (
+            ("want_w", seen_w, 6000),
+            ("peak_w", seen_w, 6600),
+            ("watched_s", watched_s, 100),
+        )
+    }
     want_w = snapshot.profiles.want_w(snapshot.allocations, readings, np.ones(4, bool))
     assert want_w == pytest.approx([6000])

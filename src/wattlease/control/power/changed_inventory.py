@@ -22,7 +22,7 @@ from wattlease.ledger.state import Ledger
 from wattlease.model.site import Site
 from wattlease.replication.clock import CalendarClock
 
-_CARRIED = ("readings", "cap_w", "run", "sequence", "owed_since")
+_CARRIED = ("cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `ServerTable`: what a successor would soon know too."""
 
@@ -55,6 +55,7 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
     kept = was_at >= 0
     for old, new, names in (
         (server_table, changed, _CARRIED),
+        (server_table.readings, changed.readings, tuple(vars(changed.readings))),
         (server_table.switches, changed.switches, _CARRIED_SWITCHES),
     ):
         for name in names:

@@ -54,7 +54,7 @@ class SliceKeeper:
         """Whether this instance's stop would end slices, and has yet to have its turn."""
         if not sliced or self._may_stop[servers[0]] == token:
             return False
-        readings = self._server_table.readings[servers]
+        readings = self._server_table.readings.of(servers)
         paused = (readings["flags"] & leases.RUN == 0) | ~self._server_table.run[servers]
         live = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
         return bool((paused & live & (readings["token"] == token)).any())

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
@@ -93,16 +93,17 @@ class Estimator:
         self._known, self._sightings = known, sightings
         self._server_table = sightings.server_table
         self._inventory, self._site = allocations.inventory, allocations.inventory.site
-        self._changes, self._occupancy = thawed(known.changes), thawed(known.occupancy)
+        self._changes, self._occupancy = thawed(known.changes), alias(known.occupancy)
         self._profiles = alias(known.profiles)
         self._stamp = allocations.stamp
-        self._allocations = self._with_unregistered(allocations)
-
-    def _with_unregistered(self, live: Allocations) -> FrozenAllocations:
-        table, sightings = self._server_table, self._sightings
-        unregistered = self._occupancy.find_unregistered(
-            table.readings, live, sightings.scheduler, found_off(table, live), sightings.now
+        table = self._server_table
+        off = found_off(table, allocations)
+        self._tenancy = self._occupancy.survey(
+            table.readings, allocations, sightings.scheduler, off, sightings.now
         )
+        self._allocations = self._frozen(allocations, self._tenancy.unregistered)
+
+    def _frozen(self, live: Allocations, unregistered: Mask) -> FrozenAllocations:
         if self._known.allocations:
             stamp, last = self._known.allocations
             if stamp.layout == self._stamp.layout and (unregistered == last.unregistered).all():
@@ -127,8 +128,8 @@ class Estimator:
         likely_w[light] = envelope.mean_w[light]
         # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
         unread = standing.flagged(leases.BLIND) & (self._server_table.readings["draw_w"] == 0)
-        likely_w = np.where(unread & (self._allocations.number == 0), draws.rest_w, likely_w)
-        estimate_w = np.where(envelope.metered, envelope.mean_w, likely_w)
+        likely_w = select(unread & (self._allocations.number == 0), draws.rest_w, likely_w)
+        estimate_w = select(envelope.metered, envelope.mean_w, likely_w)
         snapshot = self._snapshot(envelope, likely, measured, estimate_w)
         learned = self._changes, self._occupancy, self._profiles
         for part in (
@@ -160,7 +161,7 @@ class Estimator:
             # One that missed the end of maintenance does not cap itself when it is cut off.
             failing = failing | (self._server_table.spared() & ~off)
         return Draws(
-            rest_w=np.where(dark, inventory.off_w, inventory.idle_w),
+            rest_w=select(dark, inventory.off_w, inventory.idle_w),
             low_w=most.low_w,
             high_w=most.high_w,
             capless=failing | blind,
@@ -213,7 +214,7 @@ class Estimator:
             # A low reading may be of a server that the last leader had just raised.
             steady &= mean_w > usual_w * (1 - JUST_RAISED)
         # Anywhere between what it was seen to draw and what it may, a reading shows no error.
-        self._learn_from(standing, draws, steady, mean_w - np.clip(mean_w, usual_w, level_w))
+        self._learn_from(standing, draws, steady, mean_w - between(mean_w, usual_w, level_w))
         return self.envelope_type(
             self._inventory,
             self._server_table,
@@ -288,15 +289,15 @@ class Estimator:
             phase=standing.phase,
             current=standing.current,
             running=standing.running,
-            cap_w=np.where(
+            cap_w=select(
                 claimable, server_table.cap_w, np.minimum(server_table.cap_w, standing.cap_w)
             ),
             run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=self._sightings.meter_fault,
             estimate_w=estimate_w,
-            hot=self._occupancy.hot(server_table.readings),
+            hot=self._tenancy.hot,
             returning=allocations.asleep & switches.worth_waiting_for(now),
-            taken=self._occupancy.taken(server_table.readings, allocations, scheduler.occupied),
+            taken=self._tenancy.taken,
             stays_off=standing.kept_off | (allocations.waking & switches.dark & off),
             switchable=~((switches.unreachable & standing.responsive) | booting | lost)
             & self._inventory.may_sleep,

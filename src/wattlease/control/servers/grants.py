@@ -71,6 +71,8 @@ class Grants:
         self._lost = np.zeros(len(self.links), bool)
         """By relay: its link has closed, or it has stopped answering."""
         self._flushed_number = 0
+        self._unseen: tuple[list[LeaseTime], Floats] = [], np.zeros(inventory.count)
+        """Until when relays may have renewed leases unheard: by relay, and so by server."""
         self.committed: Callable[[], bool] = lambda: True
         """Whether the site may have a commitment, which `wattlease release` must know."""
 
@@ -141,18 +143,15 @@ class Grants:
 
     def quiet_since(self, now: LeaseTime) -> Floats:
         """For each server, the latest time from which a lease that we do not know of can count."""
-        unseen = np.array(
-            [
-                link.blind_before
-                if self._current(link, now)
-                else max(link.heard_at, link.blind_before)
-                for link in self.links
-            ]
-        )
-        either = np.maximum(
-            unseen[self._inventory.first_relay], unseen[self._inventory.second_relay]
-        )
-        return np.maximum(self._server_table.readings["heard"], either)
+        unseen = [
+            link.blind_before if self._current(link, now) else max(link.heard_at, link.blind_before)
+            for link in self.links
+        ]
+        if unseen != self._unseen[0]:
+            by_relay, inventory = np.array(unseen), self._inventory
+            either = np.maximum(by_relay[inventory.first_relay], by_relay[inventory.second_relay])
+            self._unseen = unseen, either
+        return np.maximum(self._server_table.readings["heard"], self._unseen[1])
 
     def flush(self, now: LeaseTime) -> None:
         """Send new orders and tasks."""

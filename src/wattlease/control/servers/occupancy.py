@@ -2,15 +2,15 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask
-from wattlease.control.frozen import freeze
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.frozen import freeze, unshare
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.job_columns import FrozenAllocations
-from wattlease.control.servers.state import Readings
+from wattlease.control.servers.readings import ServerReadings
 from wattlease.model.api import Occupied
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
@@ -61,6 +61,15 @@ class SchedulerReport:
         return float(self.ends_at[self.ends_at < NEVER].max(initial=LONG_AGO))
 
 
+class Tenancy(NamedTuple):
+    """By server. `SiteSnapshot` says what the last two mean."""
+
+    unregistered: Mask
+    """It is busy with no job of the ledger's."""
+    hot: Mask
+    taken: Mask
+
+
 class Occupancy:
     """When each server was last seen busy, and whether with a job of ours."""
 
@@ -71,7 +80,9 @@ class Occupancy:
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
         self._taken_w = inventory.idle_w + LOADED_SHARE * (inventory.min_cap_w - inventory.idle_w)
+        self._ours, self._looked_at = np.zeros(inventory.count, bool), LONG_AGO
         self._ours_at = np.full(inventory.count, LONG_AGO)
+        """For a server that has no job of ours: when it was last seen with one."""
         self._lately_ours = np.zeros(inventory.count, bool)
         """A job that waits was last here, and may have left just before this leader came."""
         left = {name for job in allocations.interrupted.values() for name in job.servers}
@@ -82,50 +93,50 @@ class Occupancy:
         self._loud_until = np.full(inventory.count, since + LULL_S)
         """The last leader may have seen any of them loud just before this one came."""
 
-    def hot(self, readings: Readings) -> Mask:
-        """The servers whose last reading is above idle, and above what a job leaves behind."""
-        hot: Mask = np.greater(readings["draw_w"], self._busy_w)
-        warm = np.flatnonzero(hot & (readings["draw_w"] <= self._taken_w))
-        left_at = np.where(self._lately_ours[warm], self._since, LONG_AGO)
-        hot[warm] = readings["heard"][warm] > np.maximum(self._ours_at[warm], left_at) + COOLING_S
-        # Other load that has been seen there is not taken for fans while it is quiet.
-        hot[warm] |= readings["heard"][warm] < self._busy_until[warm]
-        return hot
-
-    def taken(self, readings: Readings, allocations: FrozenAllocations, reported: Mask) -> Mask:
-        """The servers that have a job, or so much other load that they must not be given one."""
-        loud = reported | (readings["draw_w"] > self._taken_w)
-        loud |= readings["heard"] < self._loud_until
-        ours = (allocations.number != 0) | (readings["token"] != 0)
-        return ours | (allocations.unregistered & loud)
-
-    def find_unregistered(
+    def survey(
         self,
-        readings: Readings,
+        readings: ServerReadings,
         allocations: Allocations,
         report: SchedulerReport,
         off: Mask,
         now: LeaseTime,
-    ) -> Mask:
-        """The servers that are busy with no job of the ledger's. It notes when they were seen."""
-        ratings, heard = self._inventory.site.ratings, readings["heard"]
-        ours = (allocations.number != 0) | (readings["token"] != 0)
-        np.copyto(self._ours_at, now, where=ours)
-        vacant = ~ours & ~off
-        # A meter goes on showing a job for a moment after it has gone.
-        lag_s = ratings.pause_settle_s + ratings.cap_check_s
-        hot = vacant & self.hot(readings) & (heard > self._ours_at + lag_s)
-        first = np.flatnonzero(hot & (self._first_hot_at == NEVER))
-        self._first_hot_at[first] = heard[first]
-        # That may be so of one that went before this leader came, so a lull is allowed only later.
-        sure = np.flatnonzero(hot & (heard > self._first_hot_at + lag_s))
-        self._busy_until[sure] = heard[sure] + LULL_S
-        loud = sure[readings["draw_w"][sure] > self._taken_w[sure]]
-        self._loud_until[loud] = heard[loud] + LULL_S
-        reported = report.occupied & ((heard == LONG_AGO) | (not report.is_silent(now)))
-        busy = vacant & ((heard < self._busy_until) | hot | reported)
+    ) -> Tenancy:
+        """It notes what it sees. Only servers with no job of ours need a closer look."""
+        placed, running = allocations.number != 0, readings["token"] != 0
+        ours = placed | running
+        if (left := self._ours & ~ours).any():
+            self._ours_at = np.where(left, self._looked_at, self._ours_at)
+        self._ours, self._looked_at = ours, now
+        unregistered, hot, taken = np.zeros(len(ours), bool), np.zeros(len(ours), bool), ours.copy()
+        if len(at := np.flatnonzero(~ours)):
+            heard, draw_w = readings["heard"][at], readings["draw_w"][at]
+            hot[at], loud = self._hot(at, heard, draw_w), draw_w > self._taken_w[at]
+            seen = self._note_load(at, hot[at] & ~off[at], loud, heard)
+            reported = report.occupied[at] & ((heard == LONG_AGO) | (not report.is_silent(now)))
+            unregistered[at] = ~off[at] & ((heard < self._busy_until[at]) | seen | reported)
+            taken[at] = loud | report.occupied[at] | (heard < self._loud_until[at])
         if allocations.ledger.state.roll_call:
             # A restored ledger may lack the job on any server that has not been seen empty.
-            unknown = (readings["token"] != 0) | (heard == LONG_AGO)
-            busy |= unknown & (allocations.number == 0) & ~off
-        return busy
+            unregistered |= (running | (readings["heard"] == LONG_AGO)) & ~placed & ~off
+        return Tenancy(unregistered, hot, taken & (ours | unregistered))
+
+    def _hot(self, at: Ints, heard: Floats, draw_w: Floats) -> Mask:
+        left_at = np.where(self._lately_ours[at], self._since, LONG_AGO)
+        cooled = heard > np.maximum(self._ours_at[at], left_at) + COOLING_S
+        # Other load that has been seen there is not taken for fans while it is quiet.
+        no_fans = (draw_w > self._taken_w[at]) | cooled | (heard < self._busy_until[at])
+        return (draw_w > self._busy_w[at]) & no_fans
+
+    def _note_load(self, at: Ints, hot: Mask, loud: Mask, heard: Floats) -> Mask:
+        """Those that are hot with other load. A meter goes on showing our job for a moment."""
+        ratings = self._inventory.site.ratings
+        lag_s = ratings.pause_settle_s + ratings.cap_check_s
+        if (hot := hot & (heard > self._ours_at[at] + lag_s)).any():
+            unshare(self, "_first_hot_at", "_busy_until", "_loud_until")
+            first = hot & (self._first_hot_at[at] == NEVER)
+            self._first_hot_at[at[first]] = heard[first]
+            # That may be so of one that went before this leader came, so a lull is allowed later.
+            sure = hot & (heard > self._first_hot_at[at] + lag_s)
+            self._busy_until[at[sure]] = heard[sure] + LULL_S
+            self._loud_until[at[sure & loud]] = heard[sure & loud] + LULL_S
+        return hot

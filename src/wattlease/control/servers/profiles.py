@@ -1,11 +1,11 @@
 """Learning what jobs really draw, and how much a cap really slows them."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from wattlease.control.arrays import Floats, Mask, sum_by
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
+from wattlease.control.servers.readings import ServerReadings
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime
@@ -46,7 +46,7 @@ class Profiles:
         return want_w * (1 - swing), want_w * (1 + swing)
 
     def want_w(
-        self, allocations: FrozenAllocations, readings: NDArray[np.void], measured: Mask
+        self, allocations: FrozenAllocations, readings: ServerReadings, measured: Mask
     ) -> Floats:
         """Each job's mean draw a server with no cap.
 
@@ -84,7 +84,7 @@ class Profiles:
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
 
     def _telling(
-        self, allocations: FrozenAllocations, readings: NDArray[np.void], measured: Mask
+        self, allocations: FrozenAllocations, readings: ServerReadings, measured: Mask
     ) -> tuple[Mask, Mask]:
         """The servers that speak for their jobs, and by job whether they have seen a whole swing.
 

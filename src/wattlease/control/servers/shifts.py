@@ -7,6 +7,7 @@ no record of it. For a while after a shift the job runs in its former slices too
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.frozen import unshare
 from wattlease.model.tasks import Shifted
 from wattlease.model.timing import LeaseTime, Timing
 
@@ -23,10 +24,12 @@ class Shifts:
 
     def hear(self, server: int, reply: Shifted, heard: LeaseTime) -> None:
         """`heard` is the time of the server's newest report."""
+        unshare(self, "_told_s", "_told_at")
         self._told_s[server], self._told_at[server] = reply.shift_s, heard
 
     def order(self, servers: Ints, from_s: Floats, to_s: Floats, both_s: float, now: float) -> None:
         """`both_s` is for how long a job that takes this order runs in both slices."""
+        unshare(self, "former_s", "_ordered_s", "_ordered_at", "_former_until")
         self.former_s[servers], self._ordered_s[servers] = from_s, to_s
         self._ordered_at[servers] = now
         self._former_until[servers] = until = now + self._timing.reach_s + both_s

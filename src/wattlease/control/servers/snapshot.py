@@ -56,7 +56,7 @@ class SiteSnapshot:
     estimate_w: Floats
     """The best guess at each server's draw now."""
     hot: Mask
-    """Its last reading is above idle, whatever runs there."""
+    """It has no job of ours, and its last reading is above idle and above what fans draw."""
     taken: Mask
     """It has an instance on it, or so much other load that it must not be given a job."""
     returning: Mask

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, select
 from wattlease.control.servers.job_columns import FrozenAllocations, JobColumns
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
@@ -52,7 +52,9 @@ class Standing:
 
         If most are silent it is the relays that were lost, which renewed some leases unreported.
         """
-        relayed_s = timing.relay_s * (float(self.silent.mean() > 0.5) - 0.5)
+        relayed_s = timing.relay_s * (
+            float(2 * np.count_nonzero(self.silent) > len(self.silent)) - 0.5
+        )
         return self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
 
 
@@ -74,7 +76,7 @@ class Muster:
     def take(self, now: LeaseTime) -> Standing:
         server_table, allocations, timing = self._server_table, self._allocations, self._timing
         readings = server_table.readings
-        heard, flags, phase = (readings[name].copy() for name in ("heard", "flags", "phase"))
+        heard, flags, phase = readings["heard"], readings["flags"], readings["phase"]
         in_term, known = readings["term"] == server_table.term, heard > LONG_AGO
         off = found_off(server_table, allocations)
         responsive = in_term & ~off & (heard > now - timing.silent_s)
@@ -82,10 +84,8 @@ class Muster:
         has_job = allocations.head >= 0
         current = has_job & (readings["token"] == allocations.token)
         pausing = (flags & leases.PAUSING != 0) & current & ~off
-        paused_by = np.where(
-            pausing, np.minimum(self._paused_by, heard + allocations.pause_s), NEVER
-        )
-        running = np.where(known, flags & leases.RUN != 0, has_job)
+        paused_by, overdue = self._pauses(pausing, responsive, now)
+        running = (known & (flags & leases.RUN != 0)) | (~known & has_job)
         running = (running | pausing | allocations.unregistered) & ~off
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | allocations.dead
@@ -95,7 +95,7 @@ class Muster:
             heard=heard,
             flags=flags,
             phase=phase,
-            cap_w=np.where(known, readings["cap_w"], self._inventory.peak_w),
+            cap_w=select(known, readings["cap_w"], self._inventory.peak_w),
             off=off,
             kept_off=self._kept_off(heard),
             responsive=responsive,
@@ -104,11 +104,19 @@ class Muster:
             running=running,
             pausing=pausing,
             paused_by=paused_by,
-            overdue=paused_by + timing.renew_s < np.where(responsive, now, heard),
+            overdue=overdue,
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
         )
+
+    def _pauses(self, pausing: Mask, responsive: Mask, now: LeaseTime) -> tuple[Floats, Mask]:
+        """`paused_by` and `overdue`."""
+        if not pausing.any():
+            return np.full(len(pausing), NEVER), pausing
+        heard = self._server_table.readings["heard"]
+        due = select(pausing, np.minimum(self._paused_by, heard + self._allocations.pause_s), NEVER)
+        return due, due + self._timing.renew_s < select(responsive, now, heard)
 
     def _unaccounted(self, known: Mask) -> Mask:
         """The ledger has no job there, which does not show that nothing runs."""
@@ -119,7 +127,7 @@ class Muster:
     def _unclaimed(self, current: Mask) -> Mask:
         readings = self._server_table.readings
         if not self._allocations.in_roll_call:
-            return np.zeros_like(current)
+            return np.zeros(len(current), bool)
         launched = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
         unclaimed: Mask = launched & (readings["token"] != 0) & ~current
         return unclaimed

@@ -1,21 +1,16 @@
 """What one leader has heard from each server, and what it has ordered."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
-from wattlease.control.frozen import freeze, thawed
+from wattlease.control.frozen import alias, freeze, shared, thawed
 from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.readings import ServerReadings
 from wattlease.control.servers.shifts import Shifts
 from wattlease.control.servers.switches import SwitchStates
 from wattlease.model import leases
 from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
-
-READING = np.dtype(leases.READING_FIELDS)
-Readings = NDArray[np.void]
-"""Each server's newest report, as a row of `READING`."""
-_WHOLE_ROW = np.dtype((np.void, READING.itemsize))
 
 
 class ServerTable:
@@ -29,8 +24,7 @@ class ServerTable:
         self.history = 0
         """The name of the log's history, in which `term` counts."""
         count = inventory.count
-        self.readings = np.zeros(count, READING)
-        self.readings["heard"] = LONG_AGO
+        self.readings = ServerReadings(count)
         self.stray_step_w = 0.0
         """The largest step that load of no known job may take."""
         self.via = inventory.first_relay.copy()
@@ -55,19 +49,7 @@ class ServerTable:
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
         """Merge a relay's readings. `offset_s` takes its clock to ours."""
-        rows = np.frombuffer(bytearray(packed), READING)
-        rows["heard"] += offset_s
-        servers = rows["server"].astype(np.intp)
-        whole = self.readings.view(_WHOLE_ROW)
-        known = whole[servers].view(READING)
-        newer = np.where(
-            rows["session"] == known["session"],
-            rows["counter"] > known["counter"],
-            rows["heard"] > known["heard"],
-        )
-        servers = servers[newer]
-        whole[servers] = rows.view(_WHOLE_ROW)[newer]
-        self.via[servers] = relay
+        self.via[self.readings.merge(packed, offset_s)] = relay
 
     def spared(self) -> Mask:
         """The servers that renew their own leases, by their newest reports."""
@@ -80,15 +62,16 @@ class ServerTable:
 
     def frozen(self) -> "ServerTable":
         """A copy for a view. It is read-only, so that to give it an order raises."""
-        table = thawed(self)
-        table.switches, table.shifts = freeze(thawed(self.switches)), freeze(thawed(self.shifts))
-        table.tasks = []
-        return freeze(table)
+        table = alias(self)
+        del table.via, table.changed, table.raise_until, table.tasks  # Only sending needs these.
+        table.readings = freeze(thawed(self.readings))
+        table.switches, table.shifts = shared(self.switches), shared(self.shifts)
+        return freeze(thawed(table))
 
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
         self.owed_since[owing[self.acknowledged(owing)]] = NEVER
-        rising = np.flatnonzero(self.rise_cap_w)
+        rising = np.flatnonzero(self.rise_cap_w > 0)
         spent = self.readings["version"][rising] != self.raise_from[rising]
         over = rising[self.acknowledged(rising) & spent]
         self.rise_cap_w[over] = self.raise_from[over] = 0
@@ -99,7 +82,7 @@ class ServerTable:
             (self.raise_from[rising] != 0) & (self.raise_until[rising] + patience_s < now)
         ]
         if len(late):
-            seen = self.readings[late]
+            seen = self.readings.of(late)
             cap_w = np.minimum(self.cap_w[late], seen["cap_w"])
             self.order(late, cap_w, seen["flags"] & leases.RUN != 0, now)
 

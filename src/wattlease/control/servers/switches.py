@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.frozen import unshare
 from wattlease.control.servers.inventory import Inventory
 from wattlease.model.timing import LeaseTime
 
@@ -28,9 +29,11 @@ class SwitchStates:
         self.waking_since: Floats = np.full(inventory.count, NEVER)
 
     def answered(self, server: int, reachable: bool) -> None:
+        unshare(self, "unreachable")
         self.unreachable[server] = not reachable
 
     def read(self, server: int, on: bool, now: LeaseTime) -> None:
+        unshare(self, "dark", "on_at" if on else "off_at")
         self.dark[server], self.any_read = not on, True
         (self.on_at if on else self.off_at)[server] = now
 
@@ -46,7 +49,9 @@ class SwitchStates:
 
     def lit(self, servers: Mask | int) -> None:
         """They have reported, or are being turned on."""
-        self.dark[servers] = False
+        if self.dark.any():
+            unshare(self, "dark")
+            self.dark[servers] = False
 
     def note_waking(self, waking: Mask, now: LeaseTime) -> None:
         self.waking_since = np.where(waking, np.minimum(self.waking_since, now), NEVER)

@@ -64,7 +64,7 @@ class ServerViews:
         ]
 
     def node(self, index: int) -> views.NodeView:
-        server, reading = self._inventory.site.servers[index], self._server_table.readings[index]
+        server, reading = self._inventory.site.servers[index], self._server_table.readings.of(index)
         job, known = self._allocations.job_on(index), reading["heard"] > LONG_AGO
         cap_w = reading["cap_w"]
         if self.snapshot.silent[index]:
