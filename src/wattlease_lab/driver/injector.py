@@ -1,17 +1,28 @@
 """Injects a scenario's faults: when, on whom, for how long, and their lines in the history."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Literal
 
-from wattlease_lab.driver.backend import Faultable, FaultView, HistoryWriter, Scheduler
+from wattlease_lab.driver.backend import (
+    ControllersView,
+    Faultable,
+    FaultView,
+    HistoryWriter,
+    Scheduler,
+)
 from wattlease_lab.faults import victims
 from wattlease_lab.record import FaultLine
 from wattlease_lab.scenario.schema import ScenarioFault
 
 
-class Injector:
+class BaseInjector(ABC):
     def __init__(
-        self, scheduler: Scheduler, history: HistoryWriter, view: FaultView, cluster: Faultable
+        self,
+        scheduler: Scheduler,
+        history: HistoryWriter,
+        view: ControllersView,
+        cluster: Faultable,
     ) -> None:
         self._scheduler, self._history = scheduler, history
         self._view, self._cluster = view, cluster
@@ -29,18 +40,9 @@ class Injector:
             if fault.on_accept == event_id:
                 self._scheduler.spawn(self._inject(number, fault))
 
+    @abstractmethod
     async def choose(self, number: int, fault: ScenarioFault) -> list[str]:
-        view, leader = self._view, None
-        if fault.target == "leader":
-            leader = await self._sound_leader()
-        elif fault.target == "follower":
-            leader = await view.leader()
-        draws_w = await view.draws_w() if fault.pick == "hottest" else []
-        rng, faulty = view.rng(number), view.under_fault()
-        spared = view.spread_servers() if fault.kind == "crash" else ()
-        return victims.choose(
-            fault, view.site, rng, faulty=faulty, leader=leader, draws_w=draws_w, spared=spared
-        )
+        """The names of the victims of the scenario's fault with this number."""
 
     async def hit(self, fault: ScenarioFault, names: list[str]) -> None:
         """Return once the fault has begun. It ends by itself when its time is up."""
@@ -84,3 +86,35 @@ class Injector:
             await view.look_again()
             self.waiting -= 1
         return leader
+
+
+class Injector(BaseInjector):
+    """For the faults inside one site."""
+
+    def __init__(
+        self, scheduler: Scheduler, history: HistoryWriter, view: FaultView, cluster: Faultable
+    ) -> None:
+        super().__init__(scheduler, history, view, cluster)
+        self._site_view = view
+
+    async def choose(self, number: int, fault: ScenarioFault) -> list[str]:
+        view, leader = self._site_view, None
+        if fault.target == "leader":
+            leader = await self._sound_leader()
+        elif fault.target == "follower":
+            leader = await view.leader()
+        draws_w = await view.draws_w() if fault.pick == "hottest" else []
+        rng, faulty = view.rng(number), view.under_fault()
+        spared = view.spread_servers() if fault.kind == "crash" else ()
+        return victims.choose(
+            fault, view.site, rng, faulty=faulty, leader=leader, draws_w=draws_w, spared=spared
+        )
+
+
+class FleetInjector(BaseInjector):
+    """For the faults on a fleet's controllers and links. A link has the name of its site."""
+
+    async def choose(self, number: int, fault: ScenarioFault) -> list[str]:
+        leader = await self._sound_leader() if fault.target == "fleet_leader" else None
+        rng, faulty = self._view.rng(number), self._view.under_fault()
+        return victims.choose_in_fleet(fault, rng, faulty, leader)

@@ -26,7 +26,8 @@ _HURRY_S = 0.1
 
 
 class Readers:
-    def __init__(self, site: Site, profile: Profile) -> None:
+    def __init__(self, site: Site, profile: Profile, reads_per_s: float = READS_PER_S) -> None:
+        self._every_s = 1 / reads_per_s
         self._clients = {
             controller.name: AsyncClient(
                 replace(profile, controllers=(controller.api,)),
@@ -47,7 +48,7 @@ class Readers:
         self.terms: set[int] = set()
 
     async def __aenter__(self) -> Self:
-        self._tasks.spawn(self._reads.keep_reading(list(self._clients), 1 / READS_PER_S))
+        self._tasks.spawn(self._reads.keep_reading(list(self._clients), self._every_s))
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -57,6 +58,11 @@ class Readers:
     @property
     def leader(self) -> str | None:
         return self.status.leader if self.status else None
+
+    @property
+    def elections(self) -> int:
+        """How many times the reads have shown a new term since time 0."""
+        return max(len(self.terms) - 1, 0)
 
     async def hurry(self) -> None:
         """Ask every controller at once, and return at the first answer or in a moment."""

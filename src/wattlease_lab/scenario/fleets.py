@@ -56,8 +56,18 @@ class FleetScenario(Struct, frozen=True):
     def servers(self) -> int:
         return sum(each.template.servers for each in self.sites)
 
+    @property
+    def own_events(self) -> tuple[ScenarioEvent, ...]:
+        """Those that go to the fleet's controllers."""
+        return tuple(event for event in self.events if event.site is None)
+
+    @property
+    def own_faults(self) -> tuple[ScenarioFault, ...]:
+        """Those on the fleet's controllers, and on their links to the sites."""
+        return tuple(fault for fault in self.faults if fault.target in ("link", *FLEET_TARGETS))
+
     def site(self, number: int) -> Scenario:
-        """One site, with a seed of its own, and the events and faults that name it.
+        """One site, with a seed of its own, and the events and faults that are inside it.
 
         Its faults may wait for the acceptance of an event that only the fleet has.
         """
@@ -69,7 +79,7 @@ class FleetScenario(Struct, frozen=True):
             duration_s=self.duration_s,
             jobs=tuple(job for job in template.jobs if (job.arrive_s or 0) <= self.duration_s),
             events=tuple(event for event in self.events if event.site == number),
-            faults=tuple(fault for fault in self.faults if fault.site == number),
+            faults=tuple(x for x in self.faults if x.site == number and x.target != "link"),
         )
 
     def each_site(self) -> list[Scenario]:

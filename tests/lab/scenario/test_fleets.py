@@ -74,7 +74,8 @@ def test_only_a_sites_servers_and_jobs_are_taken_from_its_file(tmp_path):
 
 def test_each_site_has_its_own_seed_events_and_faults(tmp_path):
     more = EVENT + "drop_mw = 1\nsite = 1\n" + fault("cut", "link", "at_s = 1\nsite = 0")
-    whole = fleet(tmp_path, more + fault("kill", "fleet_leader"))
+    whole = fleet(tmp_path, more + fault("kill", "leader", "at_s = 1\nsite = 0"))
+    assert ([x.target for x in whole.own_faults], whole.own_events) == (["link"], ())
     assert [(len(x.events), len(x.faults)) for x in whole.each_site()] == [(0, 1), (1, 0)]
     assert len({x.seed for x in [*whole.each_site(), *replace(whole, seed=2).each_site()]}) == 4
 

@@ -121,16 +121,17 @@ class PlantHost:
 
     def _begin(self, begin: orders.Begin) -> float:
         now = clock.now()
+        zero = now if begin.zero is None else begin.zero
         self._plant.step(now)
         self._recorder = _Recorder(begin, self._plant.header)
         for sample in self._recent:
-            if (t_s := sample.t_s - (now - self._zero)) >= -begin.lead_s:
+            if (t_s := sample.t_s - (zero - self._zero)) >= -begin.lead_s:
                 self._recorder.sample(replace(sample, t_s=t_s))
         self._recent.clear()  # Their times count from the old zero.
-        self._zero = now
-        self._plant.begin(now)
+        self._zero = zero
+        self._plant.begin(zero)
         self._step(now)
-        return now
+        return zero
 
     def _follow(self, new: orders.Conditions) -> None:
         old, self._conditions, now = self._conditions, new, clock.now()

@@ -19,6 +19,8 @@ class Begin(Struct, tag=True):
     meter_file: str
     history_file: str
     lead_s: float
+    zero: float | None = None
+    """A moment ago, in place of now, so that a fleet's plants all count from one time."""
 
 
 class Conditions(Struct, tag=True):

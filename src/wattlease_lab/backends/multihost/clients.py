@@ -55,7 +55,7 @@ async def run_clients(
             beside.spawn(compare_clocks(prepared.profile("read"), machine_log))
             if move_every_s:
                 beside.spawn(mover.play(move_every_s))
-            await live.play(genesis, machine_log, prepared.profile, lambda _: None, until_s=end_s)
+            await live.play(live.LiveSite(genesis, machine_log, prepared.profile), until_s=end_s)
             await beside.cancel()
         elections, lapses = max(len(readers.terms) - 1, 0), _lapses(readers) - lapses
     machine_log.write(Summary(machine_log.now_s(), elections, lapses, mover.asked, mover.refused))

@@ -10,7 +10,7 @@ from datetime import datetime
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.replicas import SimReplicas
 from wattlease_lab.driver.backend import Work
 from wattlease_lab.record import Line, StatusRead
 
@@ -33,7 +33,7 @@ def _step(work: Any, result: object = None) -> None:
 
 
 class SimTime:
-    def __init__(self, cluster: SimCluster) -> None:
+    def __init__(self, cluster: SimReplicas[Any]) -> None:
         self._cluster, self._world = cluster, cluster.world
 
     @property

@@ -83,6 +83,19 @@ class World:
             self._trace(f"{when} {who}: {what}{details}")
 
 
+class SiteWorld(World):
+    """One site's part of a fleet's world: the same time and queue, with luck of its own."""
+
+    __slots__ = ("_seed", "_site")  # Slots are kept apart from the shared `__dict__`.
+
+    def __init__(self, whole: World, site: str, seed: int) -> None:
+        self.__dict__ = whole.__dict__
+        self._site, self._seed = site, seed
+
+    def note(self, who: str, what: str, **fields: object) -> None:
+        super().note(f"{self._site} {who}", what, **fields)
+
+
 class DriftingClock:
     """One machine's lease clock. Any two differ in rate by no more than `drift`."""
 
