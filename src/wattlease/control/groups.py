@@ -4,7 +4,8 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, frozen, pick, sum_by
+from wattlease.control.arrays import Floats, Ints, Mask, pick, sum_by
+from wattlease.control.frozen import freeze
 
 
 class Groups:
@@ -16,17 +17,17 @@ class Groups:
 
     def __init__(self, head: Ints) -> None:
         """`head` has the head of each server's group, or -1 for a server that is in none."""
-        self.head: Ints = frozen(head.copy())
-        self.heads = frozen(np.flatnonzero(head == np.arange(len(head))))
+        self.head: Ints = freeze(head.copy())
+        self.heads = freeze(np.flatnonzero(head == np.arange(len(head))))
         self.count = len(self.heads)
         rows = np.empty(len(head) + 1, np.intp)
         rows[self.heads], rows[-1] = np.arange(self.count), self.count
-        self.row: Ints = frozen(rows[head])
+        self.row: Ints = freeze(rows[head])
         """By server. One that is in no group has the row after the last, which is `count`."""
 
     @cached_property
     def size(self) -> Floats:
-        return frozen(np.bincount(self.row, minlength=self.count + 1)[:-1].astype(np.float64))
+        return freeze(np.bincount(self.row, minlength=self.count + 1)[:-1].astype(np.float64))
 
     def sum(self, values: Floats | Mask) -> Floats:
         return sum_by(self.row, values, self.count + 1)[:-1]
@@ -43,11 +44,3 @@ class Groups:
 
     def servers(self, groups: Mask) -> Mask:
         return pick(np.append(groups, False), self.row)
-
-    def split(self, servers: Mask) -> "Groups":
-        """The same groups, but that each is cut in two if only some of its servers are these."""
-        strayed = np.flatnonzero((self.head >= 0) & (servers != servers[self.head]))
-        _, first, which = np.unique(self.row[strayed], return_index=True, return_inverse=True)
-        head = self.head.copy()
-        head[strayed] = strayed[first][which]
-        return Groups(head)

@@ -7,7 +7,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, frozen, sum_by
+from wattlease.control.arrays import Floats, Ints, Mask, sum_by
+from wattlease.control.frozen import freeze
 from wattlease.model.api import ProblemError
 from wattlease.model.site import Site
 
@@ -29,11 +30,11 @@ class Scopes:
         self._site = site
         self.halls = len(site.halls)
         self.hall_index = {name: index for index, name in enumerate(site.halls)}
-        self.hall: Ints = frozen(numbered(site.column("hall"), self.hall_index))
+        self.hall: Ints = freeze(numbered(site.column("hall"), self.hall_index))
         """By server."""
-        self._runs = np.flatnonzero(np.diff(self.hall, prepend=-1))
+        self._runs = freeze(np.flatnonzero(np.diff(self.hall, prepend=-1)))
         """Where each stretch of servers in one hall begins."""
-        self._everywhere: Mask = frozen(np.ones(len(self.hall), bool))
+        self._everywhere: Mask = freeze(np.ones(len(self.hall), bool))
         self._masks: dict[int, Mask] = {}
 
     @cached_property
@@ -45,7 +46,7 @@ class Scopes:
     @cached_property
     def rack(self) -> Ints:
         """By server: its rack's place among the racks."""
-        return frozen(numbered(map(attrgetter("hall", "rack"), self._site.servers), self.racks))
+        return freeze(numbered(map(attrgetter("hall", "rack"), self._site.servers), self.racks))
 
     @cached_property
     def _rack_names(self) -> list[tuple[str, str]]:
@@ -89,7 +90,7 @@ class Scopes:
             if len(self._masks) >= MOST_MASKS:
                 self._masks.clear()
             inside = self.rack == scope - self.halls if self.is_rack(scope) else self.hall == scope
-            self._masks[scope] = frozen(inside)
+            self._masks[scope] = freeze(inside)
         return self._masks[scope]
 
     def total(self, values: Floats | Mask, scope: int) -> float:

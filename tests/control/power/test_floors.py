@@ -117,7 +117,7 @@ def test_shedding_reaches_every_floor_and_nothing_much_under_it(seed, left_s):
     limit = Limit("e", 0, WHOLE_SITE, lowest_w + 1, lowest_w + 1000, now, now + left_s, now + 60)
     for target_w, reached in ((limit.target_w, True), (0.97 * limit.target_w, False)):
         wanted, shed = levels(replace(limit, target_w=target_w), snapshot), Shed(snapshot)
-        shed.bridge(Planner(snapshot, wanted.at), wanted)
+        shed.bridge(Planner(snapshot, wanted.at, [WHOLE_SITE]), wanted)
         assert (shed.excess_w(wanted) <= 0) == reached
 
 

@@ -7,7 +7,6 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.arrays import NEVER
 from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
@@ -31,7 +30,7 @@ def by_weight(snapshot, values):
 
 
 def plan_for(snapshot, aim_w, **options):
-    return Planner(snapshot, snapshot.now, **options).solve(np.array([NEVER]), aim_w)
+    return Planner(snapshot, snapshot.now, [WHOLE_SITE], **options).solve({WHOLE_SITE: aim_w})
 
 
 def best_value(aim_w):
@@ -65,7 +64,7 @@ def bridged(snapshot, drop_w, left_s, **options):
     now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, FULL_W - drop_w, FULL_W, now, now + left_s, now + 60)
     wanted, shed = levels(limit, snapshot), Shed(snapshot)
-    shed.bridge(Planner(snapshot, wanted.at, **options), wanted)
+    shed.bridge(Planner(snapshot, wanted.at, [WHOLE_SITE], **options), wanted)
     assert shed.excess_w(wanted) <= 0
     return by_weight(snapshot, shed.run), by_weight(snapshot, shed.cap_w < GPU.peak_w)
 

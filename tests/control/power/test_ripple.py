@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from wattlease.control.groups import Groups
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.ripple import SLOTS
 from wattlease.control.servers.stops import StopCurve
-from wattlease.control.units import Units
 from wattlease.model.slices import PERIOD_S, SLOT_S
 
 IDLE_W, SETTLE_S, COUNT = 1150.0, 0.2, 40
@@ -56,7 +56,7 @@ def test_a_reading_is_placed_by_the_time_since_its_slice_ended(seed):
 @pytest.mark.parametrize("seed", range(5))
 def test_the_ripple_is_the_sum_of_the_waveforms_less_its_mean(seed):
     draws, cap_w = drawn(seed)
-    pulses = draws.pulses(Units(np.arange(COUNT)), cap_w, EVERYONE)
+    pulses = draws.pulses(Groups(np.arange(COUNT)), cap_w, EVERYONE)
     true_w = waveform_w(draws, cap_w, np.arange(SLOTS) * SLOT_S).sum(axis=1)
     ripple_w = pulses.ripple_w()
     assert ripple_w == pytest.approx(true_w - true_w.mean(), abs=1)
@@ -68,7 +68,7 @@ def test_the_ripple_is_the_sum_of_the_waveforms_less_its_mean(seed):
 def test_a_stop_that_overruns_by_a_whole_period_gives_no_more_than_the_cap():
     draws, cap_w = drawn(0, stop=StopCurve(*np.zeros((2, COUNT)), np.full(COUNT, 3.0)))
     assert draws.stopped_w(cap_w) == pytest.approx(draws.running_w(cap_w))
-    assert not draws.pulses(Units(np.arange(COUNT)), cap_w, EVERYONE).height_w.any()
+    assert not draws.pulses(Groups(np.arange(COUNT)), cap_w, EVERYONE).height_w.any()
 
 
 def test_a_frozen_job_keeps_what_its_stop_leaves_and_an_empty_server_nothing():

@@ -11,6 +11,7 @@ from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, 
 from wattlease.control import ramp_limit
 from wattlease.control.plan.balance import flips, release_order
 from wattlease.control.plan.planner import Planner
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.phases import Phases, phases_for
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.traits import traits_of
@@ -115,8 +116,7 @@ def default_jobs(count, **terms):
 
 def plan_for(snapshot, drop_w, **options):
     aim_w = snapshot.top_w.sum() - drop_w
-    halls_w = np.full(snapshot.inventory.halls, np.inf)
-    return Planner(snapshot, snapshot.now, **options).solve(halls_w, aim_w)
+    return Planner(snapshot, snapshot.now, [WHOLE_SITE], **options).solve({WHOLE_SITE: aim_w})
 
 
 def test_a_watt_comes_from_a_cap_then_from_a_cheap_slice_and_never_from_a_useless_one():
@@ -144,13 +144,12 @@ def test_the_parts_of_a_job_are_paused_together_and_cost_what_the_whole_is_worth
         )
         live.leader.allocations.job_changed(part)
     snapshot = live.snapshot()
-    parts = snapshot.units.row[free[[0, -1]]]
-    assert snapshot.job_hall[parts].tolist() == [0, 1]
-    planner = Planner(snapshot, snapshot.now)
-    assert planner.pause_price[parts[0]] == planner.pause_price[parts[1]]
-    assert planner.value[parts] == pytest.approx(1)
-    one_hall = Planner(snapshot, snapshot.now, limited=snapshot.jobs_within(0))
-    assert one_hall.value[parts[0]] == pytest.approx(2, rel=1e-3)
+    units = snapshot.units
+    [whole] = set(units.row[free[[0, -1]]].tolist())
+    assert [units.share_within(hall)[whole] for hall in (0, 1)] == [0.5, 0.5]
+    assert units.value[whole] == pytest.approx(2)
+    one_hall = Planner(snapshot, snapshot.now, [0]).solve({0: 0.0})
+    assert one_hall.run[free[0]] == one_hall.run[free[-1]]
 
 
 @pytest.mark.parametrize("seed", range(2))

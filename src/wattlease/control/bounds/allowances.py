@@ -6,6 +6,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, sum_by
 from wattlease.control.servers.inventory import Inventory
+from wattlease.control.units import Units
 from wattlease.model.timing import Ratings
 
 SIGMAS = 4.0
@@ -106,11 +107,12 @@ def swing_margin_w(swings_w: Floats) -> float:
     return min(float(swings_w.sum()), SIGMAS * float(np.sqrt((swings_w * swings_w).sum())))
 
 
-def swing_margins_w(swings_w: Floats, hall: Ints, halls: int) -> Floats:
-    """The same for each hall, and then for the site."""
-    sums = (sum_by(hall, each, halls) for each in (swings_w, swings_w * swings_w))
-    plain_w, variance = (np.append(each, each.sum()) for each in sums)
-    return chance_cover_w(plain_w, variance)
+def swing_margins_w(swing_w: Floats, units: Units) -> Floats:
+    """The same for each hall, and then for the site, from each server's swing."""
+    swings_w, hall = units.sum_in_halls(swing_w)
+    sums = (sum_by(hall, each, units.scopes.halls) for each in (swings_w, swings_w * swings_w))
+    whole_w = swings_w if units.parts is units else units.sum(swing_w)
+    return np.append(chance_cover_w(*sums), swing_margin_w(whole_w))
 
 
 def meter_deviation(ratings: Ratings, readings: int = AVERAGED_READINGS) -> float:

@@ -180,7 +180,8 @@ class Checkpoints:
     def lacks_room(self, server: int, token: int) -> None:
         """A save under way takes room itself, and will soon show whether there is enough."""
         job = self.allocations.job_on(server)
-        counted_on = self.allocations.parkable[server] and not self._attempting[server]
+        counted_on = self.allocations.traits_on(server).parkable
+        counted_on &= not (self.allocations.left_alone[server] or self._attempting[server])
         if job and counted_on and (job.token, job.state) == (token, "running"):
             self._distrust(job)
 
@@ -245,7 +246,7 @@ class Checkpoints:
         flying = self._flying(now)
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
-        count = max(fitting(allocations.checkpoint_gb[heads], room_gb), not flying)
+        count = max(fitting(snapshot.allocations.checkpoint_gb[heads], room_gb), not flying)
         heads = heads[: min(count, MAX_ATTEMPTS - len(self.attempts))]
         pressing = requested[heads] | (overdue_s > 2 * allocations.checkpoint_every_s)[heads]
         for head in self.ramp.claim_saves(heads, snapshot, pressing).tolist():
@@ -290,9 +291,7 @@ class Checkpoints:
             self._log(attempt, now)
         elif unfit:
             self._give_up(attempt, "a rank is paused or silent", now)
-        elif now - attempt.began > PATIENCE_S + self.allocations.save_s[
-            attempt.servers[0]
-        ] + self._transfer_s(job):
+        elif now - attempt.began > PATIENCE_S + self._save_s(attempt):
             self._give_up(attempt, "it took too long", now)
             self._distrust(job)
         elif now - attempt.asked_at > ASK_AGAIN_S:
@@ -300,6 +299,10 @@ class Checkpoints:
             for server, save in attempt.asked.items():
                 if server not in attempt.saved:
                     self.grants.give(server, save)
+
+    def _save_s(self, attempt: Attempt) -> float:
+        """How long it may take to reach a safe point, and then to send its files."""
+        return self.allocations.traits_on(attempt.servers[0]).save_s + self._transfer_s(attempt.job)
 
     def _transfer_s(self, job: JobRecord) -> float:
         return transfer_s(job.spec.checkpoint_gb, self.inventory.site)

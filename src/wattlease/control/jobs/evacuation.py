@@ -86,11 +86,10 @@ class Evacuation:
 
     def tick(self, snapshot: SiteSnapshot, resting: Mask) -> None:
         # A job whose saves fail is tried ever less often where it is, and leaves once one works.
-        drained = (
-            self.allocations.withdrawn & self.allocations.movable & ~self.allocations.saves_fail
-        )
+        drained = self.allocations.withdrawn & snapshot.allocations.movable
+        drained &= ~snapshot.allocations.saves_fail
         self.promised.rest()
-        idle = self._idle(snapshot.now)
+        idle = self._idle(snapshot)
         if self.commitments.near or drained.any():
             schedule = self.schedules.current(snapshot)
             no_stores = sum(self.copy_manager.up(snapshot.now).values()) < 2
@@ -102,8 +101,8 @@ class Evacuation:
                 self._use_spare_storage(schedule, queue, drained)
         self.sleepy = self.promised.sleepy | self._kept_asleep()
 
-    def _idle(self, now: LeaseTime) -> Mask:
-        allocations = self.allocations
+    def _idle(self, snapshot: SiteSnapshot) -> Mask:
+        allocations, now = snapshot.allocations, snapshot.now
         since = np.minimum(self._leaving_since, now)
         self._leaving_since = np.where(allocations.leaving, since, NEVER)
         bytes_s = transfer_s(allocations.checkpoint_gb, allocations.inventory.site)
@@ -133,7 +132,7 @@ class Evacuation:
     ) -> None:
         snapshot = schedule.floor_cache.snapshot
         wanted = levels(limit, snapshot)
-        savings = worthwhile(wanted, snapshot, queue.able & snapshot.jobs_within(limit.scope))
+        savings = worthwhile(wanted, snapshot, queue.able & snapshot.units.within(limit.scope))
         if (savings.sleepy & ~snapshot.has_job).any():
             kinds = _kinds(savings.sleepy, snapshot.inventory)
             self.commitments.act_for(limit.id, Preparations(sleepy=kinds))

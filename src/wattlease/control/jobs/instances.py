@@ -179,7 +179,7 @@ class InstanceReconciler:
         self.decisions.decide(job.number, change)
 
     def _end_broken(self, snapshot: SiteSnapshot) -> None:
-        units = snapshot.units
+        parts = snapshot.units.parts
         allocations = self.allocations
         live = (allocations.number > 0) & ~allocations.stopping
         for server, job in self._jobs_on(live & (self._gone_token == allocations.token)):
@@ -192,7 +192,7 @@ class InstanceReconciler:
         self._end_failed(reporting & (snapshot.phase == Phase.FAILED), snapshot.now)
         done = reporting & (snapshot.phase == Phase.DONE)
         if done.any():
-            for head in units.heads[units.tally(done) == units.size].tolist():
+            for head in parts.heads[parts.tally(done) == parts.size].tolist():
                 if ended := allocations.job_on(head):
                     self.decisions.decide(ended.number, self.failures.finished(ended))
 

@@ -9,9 +9,8 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.departures import jobs_in
-from wattlease.control.plan.levels import Levels
+from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Planner
-from wattlease.control.power.lowering import aims_w
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import PARK_FINISH_S, Need
 from wattlease.control.servers.allocations import Allocations
@@ -46,20 +45,20 @@ def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
     sleepy &= inventory.may_sleep
     if limit.scope == WHOLE_SITE and not sleepy.any():
         return Savings(heads[:0], heads[:0], sleepy)
-    planner = Planner(snapshot, wanted.at)
-    plan = planner.solve(*aims_w([wanted], inventory.halls))
-    sleepy &= plan.hall_price[inventory.hall] > 0
-    size_gb = snapshot.allocations.checkpoint_gb[heads]
+    planner = Planner(snapshot, wanted.at, [wanted.limit.scope])
+    plan = planner.solve(aims_w([wanted]))
+    sleepy &= plan.priced
+    size_gb = units.checkpoint_gb
     stores = np.minimum(2 * units.size / max(len(site.stores), 1), 1)
     halt_s = HALT_S + TRANSFERS * size_gb / (site.storage_gb_per_s * stores)
-    worth_s = able * plan.hall_price[snapshot.job_hall] * left_s / planner.value
-    move_gain = worth_s * _busy_w(snapshot) / halt_s * (limit.scope != WHOLE_SITE)
+    worth_s = able * plan.price * left_s / units.value
+    move_gain = worth_s * snapshot.busy_w / halt_s * (limit.scope != WHOLE_SITE)
     away_s = halt_s + inventory.boot_s[heads] + PARK_FINISH_S
     park_gain = worth_s * units.sum(sleep_w(snapshot)) / away_s * (plan.paused & sleepy[heads])
     if (park_gain > 1).any():
         park_gain *= _paused_regardless(wanted, snapshot, sleepy, park_gain > 1)
     # Storage bandwidth is what runs out, so the most saved for each gigabyte goes first.
-    per_gb = planner.value / (size_gb + 0.01)
+    per_gb = units.value / (size_gb + 0.01)
     moves, parks = (
         np.argsort(-(gain - 1) * cost_s * per_gb, kind="stable")[: (gain > 1).sum()]
         for gain, cost_s in ((move_gain, halt_s), (park_gain, away_s))
@@ -78,7 +77,7 @@ def find_halls(
     excess_w = inventory.total(level_w, scope) + snapshot.offset_w(scope) - wanted.aim_w
     limited = {scope, *(limit.scope for limit in capacity.near)}
     halls = [hall for hall in range(inventory.halls) if hall not in limited]
-    freed_w = _busy_w(snapshot) + snapshot.units.sum(sleep_w(snapshot) * sleepy)
+    freed_w = snapshot.busy_w + snapshot.units.sum(sleep_w(snapshot) * sleepy)
     for row, job in jobs_in(live, snapshot, savings.moves):
         if excess_w <= 0:
             return
@@ -102,7 +101,7 @@ def foresee(
     if need:
         parked[need.rows(units)] = True
     else:
-        able = allocations.movable[units.heads] & snapshot.jobs_within(scope)
+        able = units.movable & units.within(scope)
         savings = worthwhile(wanted, snapshot, able)
         moves = find_halls(wanted, savings, snapshot, Capacity(schedule), live)
         moved[[row for row, *_ in moves]] = True
@@ -110,11 +109,6 @@ def foresee(
         asleep &= savings.sleepy
     freed_w = sleep_w(snapshot) * (asleep | units.servers(parked))
     return moved, parked, snapshot.inventory.total(freed_w, scope)
-
-
-def _busy_w(snapshot: SiteSnapshot) -> Floats:
-    idle_w = snapshot.inventory.idle_w[snapshot.units.heads]
-    return snapshot.units.size * (snapshot.job_want_w - idle_w)
 
 
 def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, parks: Mask) -> Mask:
@@ -128,5 +122,7 @@ def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, par
         fading_w * (snapshot.responsive & ~snapshot.has_job), wanted.limit.scope
     )
     eased = replace(wanted, aim_w=wanted.aim_w + freed_w)
-    planner = Planner(snapshot, wanted.at, gone=~snapshot.staying[units.heads])
-    return planner.solve(*aims_w([eased], inventory.halls)).paused
+    planner = Planner(
+        snapshot, wanted.at, [wanted.limit.scope], gone=~snapshot.staying[units.heads]
+    )
+    return planner.solve(aims_w([eased])).paused

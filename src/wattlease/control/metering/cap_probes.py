@@ -79,8 +79,7 @@ class CapProber:
         able = soon & (units.tally(~ready) == 0)
         self._due = starting and bool(soon.any())
         # Unknown load may fall by itself, and a server that showed nothing may have a stuck cap.
-        value = allocations.weight[units.heads] * units.size
-        order = np.lexsort((value, units.tally(self._used) > 0, stray[units.heads]))
+        order = np.lexsort((units.value, units.tally(self._used) > 0, stray[units.heads]))
         jobs = np.zeros(units.count, bool)
         for kind in np.unique(types[able]).tolist():
             rows = order[(able & (types == kind))[order]]

@@ -92,7 +92,7 @@ class OutageBackfill:
             _add(history, clock.seconds(at), *at_w)
 
     def _widened(self, times: Floats, low_w: Floats, high_w: Floats) -> tuple[Floats, Floats]:
-        inventory, duty = self.inventory, self.allocations.duty
+        inventory, duty = self.inventory, self.allocations.duties()
         height_w = inventory.safe_cap_w - inventory.idle_w
         slices_w = np.sqrt(inventory.by_scope(height_w * height_w * duty * (1 - duty)))
         high_w = high_w + SLICE_SIGMAS * slices_w

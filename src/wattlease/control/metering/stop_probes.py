@@ -177,8 +177,9 @@ class StopProber:
         """Ask about as many jobs as there is room for. True if others are about to be ready."""
         allocations, units, now = snapshot.allocations, snapshot.units, snapshot.now
         heads = units.heads
-        owed = allocations.stops.unknown & allocations.pausable[heads] & snapshot.staying[heads]
-        owed &= allocations.duty[heads] < 1  # Such slices have no stop between them.
+        owed = units.pausable & snapshot.staying[heads]
+        owed &= units.sum_parts(allocations.stops.unknown.astype(float)) > 0
+        owed &= units.duty < 1  # Such slices have no stop between them.
         if not (owed := owed & self._tries.allowed(now)[heads]).any():
             return False
         asked = self._open | self._batch
@@ -199,8 +200,7 @@ class StopProber:
 
     def _try(self, snapshot: SiteSnapshot, order: Ints, steps_w: Floats, room_w: float) -> None:
         allocations, units = self._allocations, snapshot.units
-        sliced = allocations.duty[units.heads] > 0
-        slow = allocations.pause_s[units.heads] > RETURN_S
+        sliced, slow = units.duty > 0, units.pause_s > RETURN_S
         stopped = units.tally(snapshot.controlled & ~snapshot.run) > 0
         stopped &= snapshot.phase[units.heads] == Phase.RUNNING
         stopped[units.row[[x for x in self._open if allocations.head[x] >= 0]]] = True
@@ -211,7 +211,7 @@ class StopProber:
             frozen = frozen[: enough(steps_w[frozen], left_w)]
             rows, left_w = [*rows, *frozen.tolist()], left_w - float(steps_w[frozen].sum())
         for row in rows[: max(AT_ONCE - len(self._open), 0)]:
-            self._tries.note(self._ask(snapshot, row, pause=True).paused, snapshot.now)
+            self._tries.note(self._ask(snapshot, row, pause=True), snapshot.now)
         # Slices that have yet to end have the room that new ones would need.
         if sliced[order].any() and left_w > 0 and not (self._batch or (stopped & sliced).any()):
             order = order[sliced[order]]
@@ -220,9 +220,21 @@ class StopProber:
             for row in rows:
                 self._ask(snapshot, row, pause=True)
 
-    def _ask(self, snapshot: SiteSnapshot, row: int, pause: bool) -> StopQuestion:
+    def _ask(self, snapshot: SiteSnapshot, row: int, pause: bool) -> Ints:
+        """Ask about each part of a unit. Returns the servers that are paused for it."""
+        units, allocations = snapshot.units, self._allocations
+        heads = [int(units.heads[row])]
+        if units.parts is not units:
+            heads = units.parts.heads[units.of_part == row].tolist()
+        parts = (allocations.servers_of[int(allocations.number[head])] for head in heads)
+        paused = np.array([server for part in parts for server in part if pause], int)
+        for head in heads:
+            self._ask_part(snapshot, head, paused)
+        return paused
+
+    def _ask_part(self, snapshot: SiteSnapshot, head: int, paused: Ints) -> None:
         allocations, draws, now = self._allocations, snapshot.likely, snapshot.now
-        head = int(snapshot.units.heads[row])
+        pause, traits = bool(len(paused)), allocations.traits_on(head)
         job = int(allocations.number[head])
         servers = allocations.servers_of[job]
         server = self._rng.choice(servers)
@@ -232,12 +244,12 @@ class StopProber:
         busy_w = min((low_w + high_w) / 2, seen_w or np.inf)
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
         workload = snapshot.inventory.site.workloads[allocations.workload[head]]
-        pause_s, sliced = float(allocations.pause_s[head]), bool(allocations.duty[head])
+        pause_s, sliced = traits.pause_s, bool(traits.duty)
         self._open[server] = question = StopQuestion(
             job,
             stop_kind(workload.server_type, workload.name, sliced),
             MeasureStop(token, challenge, busy_w, min(low_w, busy_w)),
-            np.array(servers * pause, int),
+            paused,
             now + NOTICE_S,
             now + pause_s + ANSWER_S,
             sliced,
@@ -246,7 +258,6 @@ class StopProber:
         if pause and sliced:
             self._batch[server] = question
         self._grants.give(server, question.task)
-        return question
 
 
 def _even(
@@ -288,13 +299,13 @@ def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask
     """A slice rises all at once. A frozen job comes back a server at a time, at its lowest cap."""
     inventory, heads = snapshot.inventory, snapshot.units.heads
     resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
-    sliced = snapshot.allocations.duty[heads] > 0
+    sliced = snapshot.units.duty > 0
     return np.where(sliced, steps_w < room_w, resume_w <= ramp_limit.largest_step_w(inventory.site))
 
 
 def _lone(snapshot: SiteSnapshot, steps_w: Floats) -> Mask:
     """A large job with no other to fill the gaps between its slices. They could meet no target."""
-    sliced = snapshot.allocations.duty[snapshot.units.heads] > 0
+    sliced = snapshot.units.duty > 0
     return sliced & (sliced.sum() == 1) & (steps_w > TARGET_SLACK * snapshot.top_w.sum())
 
 

@@ -47,13 +47,9 @@ class Throughput:
         """Jobs that have run and are waiting to run again."""
 
     def measure(self, snapshot: SiteSnapshot) -> JobProgress:
-        allocations, inventory, units = (
-            self.allocations,
-            self.inventory,
-            snapshot.units,
-        )
-        numbers = allocations.number[units.heads]
-        values = np.where(numbers > 0, allocations.weight[units.heads], 1.0) * units.size
+        allocations, inventory, units = self.allocations, self.inventory, snapshot.units
+        heads, of_part = units.parts.heads, units.of_part
+        numbers, values = allocations.number[heads], units.weight[of_part] * units.parts.size
         values[self._not_at_work(snapshot, numbers)] = 0
         away = self._waiting(numbers)
         last_on = [inventory.site.index_of.get(job.servers[0], 0) for job in away]
@@ -63,13 +59,13 @@ class Throughput:
             charged = np.where(leaving, speeds, self.speeds(snapshot, saves_stall=False))
         return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
-            inventory.hall[np.append(units.heads, np.array(last_on, int))],
+            inventory.hall[np.append(heads, np.array(last_on, int))],
             np.append(values, [job.spec.weight * job.spec.servers for job in away]),
-            *(np.append(each, np.zeros(len(away))) for each in (charged, speeds)),
+            *(np.append(each[of_part], np.zeros(len(away))) for each in (charged, speeds)),
         )
 
     def speeds(self, snapshot: SiteSnapshot, saves_stall: bool = True) -> Floats:
-        """Each placed job's speed, which is its slowest server's."""
+        """Each unit's speed, which is its slowest server's."""
         units = snapshot.units
         speeds = np.ones(units.count + 1)
         slowed, server_speeds = self._server_speeds(snapshot, saves_stall)
@@ -77,7 +73,7 @@ class Throughput:
         if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
             duty = snapshot.draws.duty[units.heads]
             speeds[:-1] *= np.where(units.tally(slicing) > 0, duty, 1)
-        return snapshot.allocations.ties(units).least(speeds[:-1])
+        return speeds[:-1]
 
     def _server_speeds(self, snapshot: SiteSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
         """The servers that are not at full speed, and the mean of theirs over a swing."""
@@ -116,9 +112,9 @@ class Throughput:
 
     def _not_at_work(self, snapshot: SiteSnapshot, numbers: Ints) -> Mask:
         """The placed jobs that have finished, or have yet to run for the first time."""
-        units, jobs, phase = snapshot.units, self.ledger.state.jobs, snapshot.phase
-        idle = units.tally(phase == Phase.DONE) > 0
-        absent = units.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
+        parts, jobs, phase = snapshot.units.parts, self.ledger.state.jobs, snapshot.phase
+        idle = parts.tally(phase == Phase.DONE) > 0
+        absent = parts.tally((phase < Phase.RUNNING) & ~snapshot.running) > 0
         for row in np.flatnonzero(absent & (numbers > 0)).tolist():
             if job := jobs.get(int(numbers[row])):
                 idle[row] |= not _has_work(job)

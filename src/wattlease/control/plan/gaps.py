@@ -11,9 +11,9 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest_sum
+from wattlease.control.groups import Groups
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.units import Units
 from wattlease.model.slices import PERIOD_S
 
 MOST_WEIGHED, MOST_TRIED = 1200, 700
@@ -65,7 +65,7 @@ def shifts(
     return rows, slots
 
 
-def unfillable(pulses: Pulses, units: Units, snapshot: SiteSnapshot, room_w: float) -> Mask:
+def unfillable(pulses: Pulses, units: Groups, snapshot: SiteSnapshot, room_w: float) -> Mask:
     """The gangs to leave unsliced, so that lone jobs could fill the gap of the worst cut.
 
     That cut spends the fault budget on servers whose slices all fall together. Gangs are kept in
@@ -98,7 +98,7 @@ def unsliceable(snapshot: SiteSnapshot, limited: Mask | None = None) -> Mask:
         return np.zeros(units.count, bool)
     pulses = draws.pulses(units, snapshot.inventory.min_cap_w, draws.sliced)
     left_out = (pulses.height_w > room_w) | (pulses.height_w == 0)
-    counted = ~left_out & snapshot.allocations.pausable[units.heads]
+    counted = ~left_out & units.pausable
     counted &= True if limited is None else limited
     pulses = replace(pulses, height_w=pulses.height_w * counted)
     return (units.tally(draws.sliced) > 0) & (

@@ -76,3 +76,11 @@ def levels(
     return Levels(
         limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w, rippled_w
     )
+
+
+def aims_w(wanted: list[Levels]) -> dict[int, float]:
+    """The lowest aim of each scope that has any."""
+    lowest_w: dict[int, float] = {}
+    for each in wanted:
+        lowest_w[each.limit.scope] = min(lowest_w.get(each.limit.scope, each.aim_w), each.aim_w)
+    return lowest_w

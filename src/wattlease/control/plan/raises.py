@@ -45,22 +45,22 @@ def light_phase_w(snapshot: SiteSnapshot) -> Floats:
 
 
 def wanted_raises(
-    snapshot: SiteSnapshot, plan: Plan, fine_halls: Ints, first: Mask, parking: Mask
+    snapshot: SiteSnapshot, plan: Plan, fine: Mask, first: Mask, parking: Mask
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
     Paused servers among `first` go before all others. Some of those must run for `parking`.
     """
     inventory, units, draws = snapshot.inventory, snapshot.units, snapshot.draws
-    server_table, goal_w = snapshot.envelope.server_table, units.spread(plan.cap_w)
+    server_table, goal_w = snapshot.envelope.server_table, plan.cap_w
     below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
     below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
-    below &= ~units.servers(plan.paused) | (unlaunched(snapshot) & half_launched(snapshot))
+    below &= plan.run | (unlaunched(snapshot) & half_launched(snapshot))
     below &= ~snapshot.allocations.stopping & (server_table.rise_cap_w == 0)
     launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
     below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
     # Raising a cap that does not work would only hide that it does not.
-    below &= ~(draws.capless & snapshot.run & (plan.hall_price[inventory.hall] > 0))
+    below &= ~(draws.capless & snapshot.run & plan.priced)
     # Ranks that wait for another rise with it, and must do so under the caps that they have now.
     below &= ~(snapshot.run & units.servers(units.tally(launched & ~snapshot.run) > 0))
     # A job resumed or launched under a cap that is still falling would overshoot its charge.
@@ -106,16 +106,16 @@ def wanted_raises(
     slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
 
     row = units.row[at]
-    share = np.maximum((level_w(from_w) - idle_w) / (snapshot.job_want_w[row] - idle_w), 1e-3)
+    share = np.maximum((level_w(from_w) - idle_w) / ((low_w + high_w) / 2 - idle_w), 1e-3)
     slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[at]]
     worth = snapshot.allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
     worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(units.count)
     np.maximum.at(job_worth, row, worth)
-    free = plan.hall_price[inventory.hall[at]] == 0
+    free = ~plan.priced[at]
     large = cap_w - from_w > WORTH_AN_ORDER * high_w
-    fine = np.isin(inventory.hall[at], fine_halls) & snapshot.rested[at]
+    fine = fine[at] & snapshot.rested[at]
     matters = (from_w < high_w) | (goal_w >= inventory.peak_w[at])
     worthwhile = resumes | large | (matters & (free | fine))
     worthwhile &= resumes | (cap_w > from_w + 1)

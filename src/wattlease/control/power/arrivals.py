@@ -141,12 +141,12 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
         places = [free_ones[: request.servers]]
         if request.shares:
-            hosts = np.flatnonzero((fits & allocations.pausable)[units.heads])
-            sizes = allocations.ties(units).total(units.size)
+            hosts = np.flatnonzero((fits & allocations.pausable)[units.parts.heads])
+            sizes = units.size[units.of_part]
             hosts = hosts[np.argsort(-sizes[hosts], kind="stable")[: request.servers]]
-            places.append(units.heads[hosts])
+            places.append(units.parts.heads[hosts])
             # On a full site it takes busy servers, and outlasts the jobs that were to end there.
-            fits[units.heads[hosts]] = False
+            fits[units.parts.heads[hosts]] = False
             busy = np.flatnonzero(fits & snapshot.has_job)
             soonest = busy[np.argsort(snapshot.ends_at[busy], kind="stable")]
             places.append(soonest[: request.servers - int(fits[places[0]].sum())])

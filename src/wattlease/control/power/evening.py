@@ -22,7 +22,7 @@ def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) 
         return
     pulses = draws.pulses(units, snapshot.top_cap_w, shed.run & snapshot.controlled)
     cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
-    cost[plan.hall_price[snapshot.job_hall] == 0] = NEVER
+    cost[plan.price == 0] = NEVER
     added = flips(pulses, np.zeros(units.count, bool), ripple_w, cost, allowed_w)
     shed.run &= ~(more := units.servers(added))
     np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)

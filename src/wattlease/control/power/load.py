@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.groups import Groups
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.traits import Traits, traits_of
-from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.timing import LeaseTime
@@ -40,7 +40,7 @@ class Arrival(NamedTuple):
 class Load:
     """One element a server."""
 
-    units: Units
+    units: Groups
     draws: Draws
     busy: Mask
     sleepable: Mask
@@ -169,10 +169,9 @@ class Load:
         new["native"][at], new["lingering"][at] = native, False
         new["ends_at"][at] = np.maximum(ends_at_s, np.where(shared, self.ends_at[at], -NEVER))
         tied = np.isin(head, head[at[shared]]) & (head >= 0)
-        tied |= snapshot.allocations.whole_jobs(at[shared])
         for name in ("pausable", "movable", "parkable"):
             new[name][tied] = False
-        return Load(Units(head), draws, **new)
+        return Load(Groups(head), draws, **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""

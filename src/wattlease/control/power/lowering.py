@@ -5,14 +5,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Mask
 from wattlease.control.limits import Limit, binding
-from wattlease.control.plan.levels import Levels, levels
+from wattlease.control.plan.levels import Levels, aims_w, levels
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.plan.raises import MISJUDGED
 from wattlease.control.power.evening import fill_gaps, hold_back
 from wattlease.control.power.shedding import Shed
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 
@@ -29,8 +29,8 @@ class Planned(NamedTuple):
     """The orders as they stand. Lowering edits these."""
     planner: Planner | None
     """None if no limit binds."""
-    fine_halls: Ints
-    """The halls that are so far under an aim that even small raises are worth an order."""
+    fine: Mask
+    """The servers of units so far under an aim that even small raises are worth an order."""
 
 
 class AskedOfLowering(NamedTuple):
@@ -62,33 +62,23 @@ def make_plan(
     snapshot: SiteSnapshot, limits: list[Limit], spared: Mask, probed_since: Floats
 ) -> Planned:
     """Plan for the limits that bind now. The jobs of `spared` servers are paused last."""
-    inventory, units = snapshot.inventory, snapshot.units
+    units = snapshot.units
     wanted = [levels(limit, snapshot) for limit in binding(limits, snapshot.now)]
     shed = Shed(snapshot)
     if not wanted:
-        peak_w, nobody = inventory.peak_w[units.heads], np.zeros(units.count, bool)
-        plan = Plan(peak_w, nobody, np.ones(units.count), np.zeros(inventory.halls))
-        return Planned(plan, wanted, shed, None, np.zeros(0, int))
-    limited = np.any([snapshot.jobs_within(each.limit.scope) for each in wanted], axis=0)
-    planner = Planner(snapshot, min(each.at for each in wanted), spared=spared, limited=limited)
+        plan = Plan.unlimited(snapshot)
+        return Planned(plan, wanted, shed, None, plan.priced)
+    planner = Planner(snapshot, min(each.at for each in wanted), aims_w(wanted), spared=spared)
     plan, wanted = _best_plan(snapshot, planner, wanted)
     _probe(snapshot, plan, shed, probed_since)
     for each in wanted:
         if not shed.caps_can_land(each):
             shed.bridge(planner, each)
-    under_aim = [
-        each.limit for each in wanted if shed.settled_w(each) < each.aim_w - 2 * each.band_w
-    ]
-    fine = [hall for hall in range(inventory.halls) if any(x.covers(hall) for x in under_aim)]
-    return Planned(plan, wanted, shed, planner, np.array(fine, int))
-
-
-def aims_w(wanted: list[Levels], halls: int) -> tuple[Floats, float]:
-    """The lowest aim for each hall, and for the site."""
-    lowest_w = np.full(halls + 1, NEVER)
+    fine = np.zeros(units.count, bool)
     for each in wanted:
-        lowest_w[each.limit.scope] = min(lowest_w[each.limit.scope], each.aim_w)
-    return lowest_w[:WHOLE_SITE], float(lowest_w[WHOLE_SITE])
+        if shed.settled_w(each) < each.aim_w - 2 * each.band_w:
+            fine |= units.within(each.limit.scope)
+    return Planned(plan, wanted, shed, planner, units.servers(fine))
 
 
 def _best_plan(
@@ -100,7 +90,7 @@ def _best_plan(
     if rippled:
         unsliced = planner.without_slices()
         other, other_swings_w, _ = _settled_plan(snapshot, unsliced, now)
-        if unsliced.meets(other) and ((other.speed - plan.speed) * planner.value).sum() >= 0:
+        if other.meets_aims and ((other.speed - plan.speed) * snapshot.units.value).sum() >= 0:
             plan, swings_w = other, other_swings_w
     wanted = [replace(levels(x.limit, snapshot, swings_w), ceiling_w=x.ceiling_w) for x in now]
     return plan, wanted
@@ -113,8 +103,8 @@ def _settled_plan(
     units, swings_w, ripples_w = snapshot.units, snapshot.job_swing_w, np.zeros(len(now))
     wanted = [levels(x.limit, snapshot, swings_w, 0.0) if x.ripple_w else x for x in now]
     for _ in range(REPLANS):
-        plan = planner.solve(*aims_w(wanted, snapshot.inventory.halls))
-        planned_w = snapshot.draws.swing_w(units.spread(plan.cap_w), units.servers(~plan.paused))
+        plan = planner.solve(aims_w(wanted))
+        planned_w = snapshot.draws.swing_w(plan.cap_w, plan.run)
         swings_w = np.maximum(swings_w, units.sum(planned_w))
         ripples_w = np.maximum(ripples_w, [planner.ripple_w(plan, x.limit.scope) for x in now])
         was, wanted = (
@@ -133,11 +123,11 @@ def _probe(snapshot: SiteSnapshot, plan: Plan, shed: Shed, probed_since: Floats)
     unfit = snapshot.units.tally(
         ~(snapshot.controlled & snapshot.measured) | snapshot.draws.capless
     )
-    able = (unfit == 0) & (plan.hall_price[snapshot.job_hall] > 0) & ~plan.paused
-    able &= ~snapshot.allocations.full_speed[snapshot.units.heads]
+    able = (unfit == 0) & (plan.price > 0) & ~plan.paused
+    able &= ~snapshot.units.full_speed
     probes = snapshot.profiles.probes(snapshot.allocations, able, probed_since, snapshot.now)
     if probes.any():
-        plan.cap_w[probes] = snapshot.inventory.min_cap_w[snapshot.units.heads[probes]]
+        np.copyto(plan.cap_w, snapshot.inventory.min_cap_w, where=snapshot.units.servers(probes))
         shed.take(plan, probes)
 
 
@@ -164,7 +154,7 @@ class Lowerer:
         self._pause_for_measuring(snapshot, shed, asked, bool(wanted))
         paused = snapshot.run & ~shed.run
         ordered, doing = self._order_lowerings(snapshot, shed, plan, asked)
-        holding = (plan.hall_price > 0) | (self._inventory.by_hall(taken) > 0)
+        holding = self._inventory.by_hall(plan.priced | taken) > 0
         return Lowered(ordered, paused, holding, doing)
 
     def _lower(
@@ -181,14 +171,14 @@ class Lowerer:
             shed.toward(plan, these, needed_w, urgent=False)
         if not shed.caps_can_land(these):
             return
-        deeper_w = np.append(*aims_w(wanted, self._inventory.halls))
+        deeper_w = aims_w(wanted)
         # Cover comes from caps: a silent server caps itself, so more pauses would need more cover.
         for attempt in range(2):
             if (excess_w := shed.excess_w(these)) <= 0:
                 return
             needed_w = excess_w * 1.1 * 1.5**attempt + these.band_w
             deeper_w[these.limit.scope] = shed.settled_w(these) - needed_w
-            deeper = planner.solve_caps(deeper_w[:WHOLE_SITE], deeper_w[WHOLE_SITE], plan.paused)
+            deeper = planner.solve_caps(deeper_w, plan.paused)
             shed.toward(deeper, these, needed_w, urgent=True)
         shed.bridge(planner, these)
 
@@ -207,7 +197,7 @@ class Lowerer:
     def _order_lowerings(
         self, snapshot: SiteSnapshot, shed: Shed, plan: Plan, asked: AskedOfLowering
     ) -> tuple[Mask, str | None]:
-        server_table, now, units = self._server_table, snapshot.now, snapshot.units
+        server_table, now = self._server_table, snapshot.now
         pauses = snapshot.run & ~shed.run
         falls = pauses | (shed.cap_w < snapshot.cap_w)
         lowered = np.flatnonzero(falls)
@@ -220,7 +210,7 @@ class Lowerer:
             doing = f"{why}: capped {len(lowered) - paused} servers, paused {paused}"
         # These change no draw now: backstops, and the lowest cap wherever nothing runs.
         idle = ~snapshot.has_job | (~shed.run & ~self._uncapped)
-        backstop_w = np.maximum(units.spread(plan.cap_w), snapshot.draws.high_w)
+        backstop_w = np.maximum(plan.cap_w, snapshot.draws.high_w)
         if asked.keeps_caps:
             kept = snapshot.has_job & ~shed.run & snapshot.draws.sliced
             idle, backstop_w = idle & ~kept, np.where(kept, shed.cap_w, backstop_w)

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, enough, largest_sum
+from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, largest_sum
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
@@ -40,16 +40,16 @@ class Shed:
     def take(self, plan: Plan, jobs: Mask) -> None:
         units = self._snapshot.units
         chosen = units.servers(jobs)
-        np.minimum(self.cap_w, units.spread(plan.cap_w), out=self.cap_w, where=chosen)
+        np.minimum(self.cap_w, plan.cap_w, out=self.cap_w, where=chosen)
         self.run &= ~units.servers(jobs & plan.paused)
 
     def toward(self, plan: Plan, levels: Levels, needed_w: float, urgent: bool) -> None:
         """Move just enough jobs to the plan, those furthest above it first."""
         snapshot, units = self._snapshot, self._snapshot.units
-        planned_w = snapshot.draws.level_w(units.spread(plan.cap_w), ~units.servers(plan.paused))
-        saved_w = units.sum(np.maximum(self.level_w() - planned_w, 0) * snapshot.controlled)
-        saved_w *= snapshot.jobs_within(levels.limit.scope)
-        share = saved_w / (units.size * snapshot.job_want_w)
+        planned_w = snapshot.draws.level_w(plan.cap_w, plan.run)
+        scope, draws = levels.limit.scope, snapshot.draws
+        saved_w = units.sum_within(excess(self.level_w() - planned_w) * snapshot.controlled, scope)
+        share = saved_w / np.maximum(units.sum_within((draws.low_w + draws.high_w) / 2, scope), 1)
         if not urgent:
             restless = units.tally(snapshot.controlled & ~snapshot.rested) > 0
             share[restless & (share < WORTH_AN_ORDER)] = 0
@@ -69,7 +69,8 @@ class Shed:
     def bridge(self, planner: Planner, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
         snapshot = self._snapshot
-        inside = snapshot.inventory.within(levels.limit.scope)
+        inside = snapshot.units.servers(snapshot.units.within(levels.limit.scope))
+        inside |= snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
         pausable &= ~snapshot.units.servers(planner.unsliceable)
         spared = snapshot.units.servers(planner.spared)
@@ -82,7 +83,7 @@ class Shed:
             (inside, capped_w, self._cap),
             (pausable & spared, paused_w, self._pause),
         ):
-            if self._lower_cheapest(planner, levels, servers, lowest_w, lower):
+            if self._lower_cheapest(levels, servers, lowest_w, lower):
                 return
         self._pause(pausable)
         self._cap(inside)
@@ -91,7 +92,7 @@ class Shed:
         # The promise outranks the ramp limit.
         if (too_tall := snapshot.allocations.pausable & inside & ~pausable).any():
             broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
-            self._lower_cheapest(planner, broken, too_tall, paused_w, self._pause)
+            self._lower_cheapest(broken, too_tall, paused_w, self._pause)
 
     def _can_wait(self, levels: Levels) -> bool:
         """For caps that were ignored to be tried again. Others could still land after that."""
@@ -101,7 +102,6 @@ class Shed:
 
     def _lower_cheapest(
         self,
-        planner: Planner,
         levels: Levels,
         servers: Mask,
         lowest_w: Floats,
@@ -122,7 +122,7 @@ class Shed:
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
-            useful = useful[np.argsort((planner.value[useful] / saved_w[useful]), kind="stable")]
+            useful = useful[np.argsort((units.value[useful] / saved_w[useful]), kind="stable")]
             needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(units.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True
@@ -176,7 +176,9 @@ class Shed:
         if (unconfirmed := paused & snapshot.top_run & snapshot.draws.sliced).any():
             # Those that fall silent might all have been between slices together.
             lost_w += (reached_w - snapshot.draws.trough_w(self.cap_w)) * unconfirmed
-            ripple_w = snapshot.pulses_under(self.run).ripple_w(snapshot.jobs_within(scope)).max()
+            ripple_w = (
+                snapshot.pulses_under(self.run).ripple_w(snapshot.units.share_within(scope)).max()
+            )
             ripple_w += largest_sum(lost_w, may_fall_silent) - cover_w
             total_w += max(ripple_w - levels.ripple_w - (levels.top_w - levels.ceiling_w), 0.0)
         return total_w, reached_w

@@ -15,7 +15,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, frozen
+from wattlease.control.arrays import Floats
+from wattlease.control.frozen import freeze
 from wattlease.control.ramp.claims import Course
 from wattlease.model.timing import LeaseTime
 
@@ -110,4 +111,4 @@ def _shares(late: int, step: int, cap: int) -> Floats:
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
     inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
     shares[Course.TIMED_CAP] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)
-    return frozen(shares)
+    return freeze(shares)

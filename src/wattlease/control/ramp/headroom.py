@@ -72,7 +72,9 @@ class Headroom:
                 room.safe_w - hidden_w(snapshot, raises, room.scope) - peak_w,
             )
             fits = np.logical_and.accumulate(needed_w <= most_w)
-            raises = raises[fits[in_one_go(snapshot, at)] | ~inside]
+            # A unit's servers in other places gain nothing by rising without those in this one.
+            tied = snapshot.units.within(room.scope)[snapshot.units.row[at]]
+            raises = raises[fits[in_one_go(snapshot, at)] | ~tied]
         return raises
 
     def spend_on_raises(self, raises: Raises, snapshot: SiteSnapshot) -> None:

@@ -13,15 +13,15 @@ from wattlease.model.views import StopView
 
 def stop_views(snapshot: SiteSnapshot, scope: int) -> list[StopView]:
     """One for each workload's sliced jobs in the scope, and one for its frozen ones."""
-    units, inventory, allocations = snapshot.units, snapshot.inventory, snapshot.allocations
-    stoppable = allocations.pausable[units.heads] & snapshot.jobs_within(scope)
-    kinds = 2 * allocations.workload[units.heads] + (allocations.duty[units.heads] > 0)
+    parts, inventory, allocations = snapshot.units.parts, snapshot.inventory, snapshot.allocations
+    stoppable = (allocations.pausable & inventory.within(scope))[parts.heads]
+    kinds = 2 * allocations.workload[parts.heads] + (allocations.duty[parts.heads] > 0)
     unknown, (lag_s, left, overrun_s) = allocations.stops.unknown, allocations.stops.by_job
-    held_w: Floats = np.zeros(units.count)
+    held_w: Floats = np.zeros(parts.count)
     if (stoppable & unknown).any():
         rated = replace(snapshot.draws, stop=StopCurve(*np.zeros_like(snapshot.draws.stop)))
         now_w, rated_w = (each.stopped_w(inventory.min_cap_w) for each in (snapshot.draws, rated))
-        held_w = units.sum(now_w - rated_w) * unknown
+        held_w = parts.sum(now_w - rated_w) * unknown
     falls = (overrun_s < NO_FALL.overrun_s) & (left < 1)
     views = []
     for kind in np.unique(kinds[stoppable]).tolist():

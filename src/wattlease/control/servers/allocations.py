@@ -1,16 +1,15 @@
 """The ledger's jobs and servers as arrays. Every replica keeps it, so a new leader starts warm."""
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
 from wattlease.control.servers.phases import Phases
-from wattlease.control.servers.traits import LEFT_ALONE, Traits, traits_of
+from wattlease.control.servers.traits import Traits, can_pause_together, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.jobs import REHEARSAL_S, JobSpec
@@ -50,6 +49,14 @@ class Allocations(JobColumns):
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 
+    def traits_on(self, server: int) -> Traits:
+        """Those of the job there, as if no server were in shadow."""
+        return Traits(*self._traits[self.head[server]].item())
+
+    def duties(self) -> Floats:
+        """By server: the share of the time for which slices would let it run, or 0."""
+        return self._traits["duty"][self.head]
+
     def check(self) -> None:
         """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
         misfits = list(self._misfits.values())
@@ -86,7 +93,7 @@ class Allocations(JobColumns):
             self._own_stop[:, servers[0]] = job.stop.values
         if job.spec.on_exit:
             self._follow_rehearsal(job, servers)
-        self.saves_fail[servers] = job.saves_fail
+        self._set_traits(servers[0], saves_fail=job.saves_fail)
         self.leaving[servers] = job.state == "leaving"
         self.stopping[servers] = job.state == "stopping"
         if job.spec.time_limit_s and job.started_at and not job.spec.external:
@@ -102,12 +109,15 @@ class Allocations(JobColumns):
 
     def _follow_rehearsal(self, job: JobRecord, servers: list[int]) -> None:
         traits = traits_of(job.spec, self.inventory.site, job.rehearsal == "passed")
-        was = self.unrehearsed[servers[0]], self.own_traits["movable"][servers[0]]
-        self.layout += was != (job.awaits_rehearsal, traits.movable)
+        self.layout += bool(self.unrehearsed[servers[0]] != job.awaits_rehearsal)
         self.unrehearsed[servers[0]] = job.awaits_rehearsal
-        for name in ("movable", "parkable"):
-            self.own_traits[name][servers] = getattr(traits, name)
-            getattr(self, name)[servers] = getattr(traits, name) & ~self.left_alone[servers]
+        self._set_traits(servers[0], movable=traits.movable, parkable=traits.parkable)
+
+    def _set_traits(self, head: int, **traits: bool) -> None:
+        for name, value in traits.items():
+            if self._traits[name][head] != value:
+                self._traits[name][head] = value
+                self.layout += 1
 
     def servers_changed(self, names: Iterable[str]) -> None:
         self.layout += 1
@@ -138,32 +148,32 @@ class Allocations(JobColumns):
         self.unparked[at] = job.why == "parked"
         self.workload[at] = workload
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
-        self._whole[at] = job.number
-        self._describe(at, traits_of(spec, inventory.site))
+        self._traits[servers[0]] = tuple(traits_of(spec, inventory.site))
+        if inventory.site.control is not None:
+            self.left_alone[at] = inventory.shadow[at].any()
         if spec.external:
-            self._tie(job.number, spec, self._parts.setdefault(spec.external, {}))
-        if inventory.site.control is not None and inventory.shadow[at].any():
-            self._leave_alone(at)
+            self._parts.setdefault(spec.external, {})[job.number] = spec
+            self._join(self._parts[spec.external])
+        self.layout += 1
         return servers
 
-    def _leave_alone(self, at: int | Ints) -> None:
-        self.left_alone[at] = True
-        for name, value in LEFT_ALONE.items():
-            self.own_traits[name][at] = getattr(self, name)[at]
-            getattr(self, name)[at] = value
+    def _join(self, parts: dict[int, JobSpec]) -> None:
+        """Make one unit of the parts of another scheduler's job, with its oldest part's head.
 
-    def _tie(self, number: int, spec: JobSpec, parts: dict[int, JobSpec]) -> None:
-        """The parts' slices come together, so it is their sum that has to fit the ramp limit."""
-        parts[number] = spec
-        whole = self._whole[self.servers_of[next(iter(parts))][0]]
-        servers = sum(part.servers for part in parts.values())
-        for each, part in parts.items() if len(parts) > 1 else ():
-            at = self.servers_of[each]
-            self._whole[at] = whole
-            self.pausable[at] = (
-                traits_of(replace(part, servers=servers), self.inventory.site).pausable
-                & ~self.left_alone[at]
-            )
+        A part stays apart only if it cannot move with the rest: it is in shadow, or it has been
+        given other terms or another phase.
+        """
+        site, traits = self.inventory.site, self._traits
+        together = can_pause_together(list(parts.values()), site)
+        unit_heads: dict[Hashable, int] = {}
+        for number, part in sorted(parts.items()):
+            head = self.servers_of[number][0]
+            terms = part.full_speed, part.pause, part.least_run, part.longest_stall_s
+            kind = terms, self.phase_s[head], self.left_alone[head]
+            if kind not in unit_heads:
+                unit_heads[kind] = head
+                traits["pausable"][head] = together and traits_of(part, site).pausable
+            self._unit_head[head] = unit_heads[kind]
 
     def _vacate(self, job: JobRecord) -> None:
         self.phases.remove(job.number)
@@ -171,16 +181,13 @@ class Allocations(JobColumns):
             return
         if job.spec.external:
             del self._parts[job.spec.external][job.number]
+            self._join(self._parts[job.spec.external])
             if not self._parts[job.spec.external]:
                 del self._parts[job.spec.external]
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
         self._own_stop[:, servers[0]] = np.nan
-        self.unrehearsed[at] = False
+        self.unrehearsed[at] = self.left_alone[at] = False
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
-        self._describe(at, Traits())
-
-    def _describe(self, at: int | Ints, traits: Traits) -> None:
-        for name, value in zip(Traits._fields, traits, strict=True):
-            getattr(self, name)[at] = value
+        self._traits[servers[0]], self._unit_head[servers[0]] = tuple(Traits()), servers[0]
         self.layout += 1

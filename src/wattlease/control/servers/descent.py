@@ -8,11 +8,11 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, between, pick, select
 from wattlease.control.bounds.allowances import Risks
 from wattlease.control.frozen import derived
+from wattlease.control.groups import Groups
 from wattlease.control.remembered import remembered
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.ripple import Pulses, clipped_slice
 from wattlease.control.servers.stops import StopCurve
-from wattlease.control.units import Units
 from wattlease.model.draws import cap_left, failed_cap_chance, level_under_cap_w, stop_left
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import Ratings
@@ -123,7 +123,7 @@ class Draws:
         above_w: Floats = height_w * (rises - falls + 1 - fell - length_s / PERIOD_S)
         return above_w
 
-    def pulses(self, units: Units, cap_w: Floats, paused: Mask) -> Pulses:
+    def pulses(self, units: Groups, cap_w: Floats, paused: Mask) -> Pulses:
         """By job: the slices of these servers under these caps."""
         if self._stops_fully:
             return Pulses(*np.zeros((4, units.count)))
@@ -131,7 +131,7 @@ class Draws:
         return self._pulses(units, cap_w * slicing, slicing)
 
     @remembered
-    def _pulses(self, units: Units, cap_w: Floats, slicing: Mask) -> Pulses:
+    def _pulses(self, units: Groups, cap_w: Floats, slicing: Mask) -> Pulses:
         # The ripple is highest at the top of a swing.
         swing_w = (self.high_w - self.low_w) / 2 * self.sliced
         residue = self._residue._replace(span_w=self._residue.span_w + swing_w)

@@ -190,13 +190,13 @@ class Estimator:
         """A freeze that has not been measured backs no promise, yet it most likely works."""
         if (known := ~self._allocations.stops.unknown).all():
             return stop
-        return stop._replace(left=stop.left * self._allocations.units.servers(known))
+        return stop._replace(left=stop.left * self._allocations.units.parts.servers(known))
 
     def _as_rated(self, draws: Draws) -> Draws:
         """The same goes for unmeasured slices, until a reading shows what they give."""
         if (known := ~self._allocations.stops.unknown).all():
             return draws
-        servers = self._allocations.units.servers(known)
+        servers = self._allocations.units.parts.servers(known)
         return replace(draws, stop=StopCurve(*(each * servers for each in draws.stop)))
 
     def _envelope(
@@ -268,7 +268,7 @@ class Estimator:
         claimable = server_table.raise_from != 0
         runs = (standing.running & ~standing.pausing) | claimable
         booting, lost = allocations.waking & ~switches.dark, off & ~allocations.asleep
-        draws, heads = envelope.draws, allocations.units.heads
+        draws = envelope.draws
         scheduler, offset_s = self._sightings.scheduler, self._sightings.calendar_offset_s
         return SiteSnapshot(
             now=now,
@@ -280,7 +280,6 @@ class Estimator:
             draws=draws,
             likely=likely,
             envelope=envelope,
-            job_want_w=(draws.low_w[heads] + draws.high_w[heads]).astype(np.float64) / 2,
             measured=measured,
             responsive=standing.responsive,
             silent=standing.silent,
@@ -313,9 +312,9 @@ class Estimator:
         units, learned = allocations.units, self._known.wants
         if learned is None or learned.units is not units or now - learned.at > RELEARN_S:
             seen_w = self._profiles.want_w(allocations, self._server_table.readings, measured)
-            declared_w = self._profiles.declared_w[allocations.workload[units.heads]]
+            declared_w = self._profiles.declared_w[allocations.workload[units.parts.heads]]
             # No cap will hold back a job at full speed if it grows, so it counts at the peak.
-            most_w = np.where(allocations.full_speed[units.heads], UNREGISTERED.busy_w, declared_w)
+            most_w = np.where(units.full_speed[units.of_part], UNREGISTERED.busy_w, declared_w)
             wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
             warm = now - self._server_table.since > RELEARN_S
             learned = _Learned(now if warm else LONG_AGO, units, *wants)
@@ -324,10 +323,12 @@ class Estimator:
     def _swinging(self, job_want_w: Floats) -> _Wants:
         """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
         allocations, inventory, units = self._allocations, self._inventory, self._allocations.units
-        swing = self._profiles.swing[allocations.workload[units.heads]]
+        swing = self._profiles.swing[allocations.workload[units.parts.heads]]
         low_w, high_w = (
             np.clip(
-                units.spread(job_want_w * share, np.inf), inventory.idle_w + 1, inventory.peak_w
+                units.parts.spread(job_want_w * share, np.inf),
+                inventory.idle_w + 1,
+                inventory.peak_w,
             )
             for share in (1 - swing, 1 + swing)
         )

@@ -1,21 +1,22 @@
 """The columns that describe the job on each server, and a frozen copy of them."""
 
 from copy import copy
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from wattlease.control.arrays import NEVER, Ints, Mask
+from wattlease.control.arrays import NEVER, Mask
 from wattlease.control.frozen import alias, freeze
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.stop_profiles import StopProfiles
 from wattlease.control.servers.stops import StopCurve
-from wattlease.control.servers.ties import Ties
-from wattlease.control.servers.traits import LEFT_ALONE, Traits
-from wattlease.control.units import Units
+from wattlease.control.servers.traits import TRAITS, Traits
+from wattlease.control.units import TraitColumns, Units
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model.jobs import JobSpec
 
-_PASSING = "saves_fail", "leaving", "stopping", "ends_s", "checkpoint_due", "saved_s"
+_PASSING = "leaving", "stopping", "ends_s", "checkpoint_due", "saved_s"
 """The columns that change while a job stays where it is. The rest change only with `layout`."""
 
 
@@ -33,23 +34,15 @@ class JobColumns:
         self.number = np.zeros(count, int)
         self.token = np.zeros(count, np.uint32)
         self.workload = np.zeros(count, int)
-        self.weight = np.zeros(count)
-        self.full_speed = np.zeros(count, bool)
-        self.pausable = np.zeros(count, bool)
-        self.movable = np.zeros(count, bool)
-        self.parkable = np.zeros(count, bool)
         self.unrehearsed = np.zeros(count, bool)
         """At a job's first server: it is unmodified, and no order to save has been tried on it."""
-        self.saves_fail = np.zeros(count, bool)
-        self.pause_s = np.zeros(count, np.float32)
-        self.save_s = np.zeros(count)
-        self.checkpoint_gb = np.zeros(count)
-        self.duty = np.zeros(count, np.float32)
         self.phase_s = np.zeros(count, np.float32)
+        self._traits = np.full(count + 1, np.array(tuple(Traits()), TRAITS))
+        """At a job's first server. The last row stands for a server with no job."""
+        self._unit_head = np.arange(count)
+        """At a job's first server: the head of the unit of which it is a part."""
         self._parts: dict[str, dict[int, JobSpec]] = {}
-        """By another scheduler's name for a job: its placed parts, of which each hall has one."""
-        self._whole = np.zeros(count, int)
-        """For the parts of one job: the number of the first. Else the job's own."""
+        """By another scheduler's name for a job: its placed parts, by their numbers."""
         self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
         """At a job's first server: what its own stop gave, if that has been measured."""
         self.ends_s = np.full(count, NEVER)
@@ -69,31 +62,40 @@ class JobColumns:
         self.drained = inventory.shadow.copy()
         """Someone may be working on it, or it is in shadow, so it is never switched off."""
         self.left_alone = np.zeros(count, bool)
-        """Its job has a server in shadow, and so has the traits `LEFT_ALONE` and not its own."""
-        self.own_traits = {name: np.zeros(count, bool) for name in LEFT_ALONE}
+        """Its job has a server in shadow, and so is neither slowed nor stopped."""
         self.interrupted: dict[int, JobRecord] = {}
         """The jobs that have run before, and wait to be placed again."""
         self.departing: dict[int, JobRecord] = {}
         self.servers_of: dict[int, list[int]] = {}
 
 
-class FrozenAllocations(JobColumns):
-    """The columns at one moment, with the load that belongs to no job of the ledger's."""
+class FrozenAllocations(JobColumns, TraitColumns):
+    """The columns at one moment, with the load that belongs to no job of the ledger's.
+
+    It also gives each server the traits of its unit, such as `pausable`, when they are first read.
+    """
 
     def __init__(self, live: JobColumns, state: State, unregistered: Mask) -> None:
-        vars(self).update({k: x.copy() for k, x in vars(live).items() if type(x) is np.ndarray})
+        for name, column in vars(live).items():
+            if type(column) is np.ndarray and not name.startswith("_"):
+                setattr(self, name, column.copy())
         self.inventory, self.layout = live.inventory, live.layout
         self.servers_of = live.servers_of.copy()
-        self._parts = {name: parts.copy() for name, parts in live._parts.items()}
-        self.own_traits = {name: freeze(own.copy()) for name, own in live.own_traits.items()}
+        self.has_external = bool(live._parts)
         self.unregistered = unregistered
         """It is busy with no job of the ledger's, and stands as a job of its own, numbered 0."""
         strays = np.flatnonzero(unregistered)
         self.head[strays], self.workload[strays] = strays, len(live.inventory.site.workloads)
-        self.weight[strays] = Traits().weight
-        self.units = Units(self.head)
-        self.stops = self._stop_profiles(state)
-        self.stop_curve = StopCurve(*map(self.units.spread, self.stops.by_job))
+        self.units = Units(
+            live.inventory.scopes,
+            self.head,
+            live._unit_head if any(len(parts) > 1 for parts in live._parts.values()) else None,
+            live._traits,
+            None if live.inventory.site.control is None else live.left_alone,
+        )
+        self.stops = self._stop_profiles(live, state)
+        """By part."""
+        self.stop_curve = StopCurve(*map(self.units.parts.spread, self.stops.by_job))
         for part in (self.units, self.stops, self.stop_curve):
             freeze(part)
         self._catch_up(live, state)
@@ -115,30 +117,26 @@ class FrozenAllocations(JobColumns):
         self.has_reserves = bool(state.reserves)
         freeze(self)
 
-    def _stop_profiles(self, state: State) -> StopProfiles:
-        heads = self.units.heads
-        sliced = self.duty[heads] > 0
-        stops = StopProfiles(self.inventory.site, state.format, sliced, self._own_stop[:, heads])
+    def _stop_profiles(self, live: JobColumns, state: State) -> StopProfiles:
+        heads = self.units.parts.heads
+        sliced = self.units.duty[self.units.of_part] > 0
+        stops = StopProfiles(self.inventory.site, state.format, sliced, live._own_stop[:, heads])
         stops.inherit(state, self.number[heads], self.workload[heads], sliced)
         return stops
 
-    @property
-    def has_external(self) -> bool:
-        return bool(self._parts)
-
-    def ties(self, units: Units) -> Ties:
-        heads = units.heads if self._parts else units.heads[:0]
-        return Ties(np.where(self.number[heads] > 0, self._whole[heads], -1 - heads))
+    def column(self, name: str) -> NDArray[Any]:
+        return self.units.column_by_server(name)
 
     @property
     def alone(self) -> Mask:
         """The servers whose job has no other, in any hall."""
-        alone = self.units.servers(self.units.size == 1) & (self.number > 0)
-        for parts in (parts for parts in self._parts.values() if len(parts) > 1):
-            alone[[self.servers_of[part][0] for part in parts]] = False
-        return alone
+        return self.units.servers(self.units.size == 1) & (self.number > 0)
 
-    def whole_jobs(self, servers: Ints) -> Mask:
-        """Every server of the jobs on these, in whichever halls their parts are."""
-        placed = self.number > 0
-        return placed & np.isin(self._whole, self._whole[servers[placed[servers]]])
+    def under_control(self) -> "FrozenAllocations":
+        """The same, as if no server were in shadow."""
+        other = alias(self)
+        for name in Traits._fields:
+            vars(other).pop(name, None)
+        other.inventory, other.units = self.inventory.under_control(), self.units.under_control()
+        other.drained = self.drained & (~self.inventory.shadow | self.withdrawn)
+        return other

@@ -114,7 +114,6 @@ class Narrowed:
         if not len(self._unread):
             return 0.0
         snapshot, inventory, unread = self._snapshot, self._inventory, ~self._read
-        swings_w = snapshot.units.sum(self._envelope.swing_w * unread)
         risks = self._envelope.high(snapshot.now).risks.among(unread)
-        swing_w = swing_margins_w(swings_w, snapshot.job_hall, inventory.halls)
+        swing_w = swing_margins_w(self._envelope.swing_w * unread, snapshot.units)
         return swing_w + risks.margins_w(inventory)

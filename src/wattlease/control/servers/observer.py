@@ -77,9 +77,12 @@ def _with_slowdowns_seen(snapshot: SiteSnapshot) -> Profiles:
     """Its profiles, corrected by the capped jobs that report their own speed."""
     units, draws, cap_w = snapshot.units, snapshot.likely, snapshot.envelope.standing.cap_w
     reported = snapshot.envelope.server_table.readings["speed"][units.heads]
-    if not ((reported > 0) & (cap_w[units.heads] < snapshot.job_want_w)).any():
+    want_w = (snapshot.draws.low_w[units.heads] + snapshot.draws.high_w[units.heads]) / 2
+    if not ((reported > 0) & (cap_w[units.heads] < want_w)).any():
         return snapshot.profiles
     steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
+    if units.parts is not units:  # One speed says nothing of which of several workloads set it.
+        steady &= snapshot.allocations.workload == snapshot.allocations.workload[units.head]
     sure = units.tally(~steady | (snapshot.phase == Phase.HELD)) == 0
     # A job goes at the pace of the server that gets the least share of what it wants.
     wanted_w = (draws.low_w + draws.high_w) / 2 - draws.rest_w

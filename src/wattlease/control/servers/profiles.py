@@ -55,13 +55,13 @@ class Profiles:
         Until it has been watched through a whole swing, its phase is unknown: it is then taken to
         be as declared, as far as the readings allow.
         """
-        units, kinds = allocations.units, len(self.busy_w)
-        workload = allocations.workload[units.heads]
+        parts, kinds = allocations.units.parts, len(self.busy_w)
+        workload = allocations.workload[parts.heads]
         swing, slow = self.swing[workload], self._slow[workload]
         measured, ripe = self._telling(allocations, readings, measured)
-        seen = units.sum(measured)
+        seen = parts.sum(measured)
         mean_w, peak_w, watched_s = (
-            units.sum(readings[name] * measured) / np.maximum(seen, 1)
+            parts.sum(readings[name] * measured) / np.maximum(seen, 1)
             for name in ("want_w", "peak_w", "watched_s")
         )
         # An agent's mean follows a slow swing up and down, so only its peak tells anything.
@@ -90,14 +90,14 @@ class Profiles:
 
         One whose raise was ignored, or whose agent has restarted, would pull its gang's mean down.
         """
-        units, workload, want_w = allocations.units, allocations.workload, readings["want_w"]
+        parts, workload, want_w = allocations.units.parts, allocations.workload, readings["want_w"]
         least_w = self.declared_w * (1 - self.swing - PEAK_NOISE)
         pinned = np.abs(want_w / self._inventory.min_cap_w - 1) < PEAK_NOISE
         measured = measured & ~(pinned & (want_w < least_w[workload]))
         whole_s = self.swing_period_s * (self.swing > 0)
         watched = measured & (readings["watched_s"] >= whole_s[workload])
-        ripe = units.tally(watched) > 0
-        return watched | (measured & units.servers(~ripe)), ripe
+        ripe = parts.tally(watched) > 0
+        return watched | (measured & parts.servers(~ripe)), ripe
 
     def probes(
         self, allocations: FrozenAllocations, able: Mask, probed_since: Floats, now: LeaseTime
@@ -113,7 +113,7 @@ class Profiles:
         if not len(unknown):
             return probes
         value, workload = (
-            allocations.weight[units.heads] * units.size,
+            units.value,
             allocations.workload[units.heads],
         )
         able = able & (value < PROBE_VALUE_SHARE * value.sum())

@@ -46,7 +46,7 @@ class Pulses:
         """One element a slot, with this share of each pulse."""
         if isinstance(share, float):
             return self._whole_w * share
-        if share.dtype == bool and share.all():
+        if (share == 1).all():
             return self._whole_w.copy()
         return self._sum_w(pick(share, self._live[0]))
 

@@ -38,7 +38,6 @@ class SiteSnapshot:
     likely: Draws
     """For estimates: each job wants what it has been seen to."""
     envelope: Envelope
-    job_want_w: Floats
     measured: Mask
     """Its job's draw was seen with no cap, so raising the cap has a known effect."""
     responsive: Mask
@@ -203,7 +202,9 @@ class SiteSnapshot:
         if not self.draws.sliced.any():
             return 0.0
         if scope not in self._ripples_w:
-            ripple_w = self.pulses.ripple_w(self.jobs_within(scope)) + self.former_slices_w(scope)
+            ripple_w = self.pulses.ripple_w(self.units.share_within(scope)) + self.former_slices_w(
+                scope
+            )
             self._ripples_w[scope] = float(ripple_w.max())
         return self._ripples_w[scope]
 
@@ -215,7 +216,7 @@ class SiteSnapshot:
         start_s = (self.allocations.phase_s + shifts.former_s)[heads]
         # One whose order was lost has only those, and is back in the ripple.
         moved = doubled[heads] & (np.abs(start_s - self.pulses.start_s) > SLOT_S / 2)
-        former = replace(self.pulses, start_s=start_s)[moved & self.jobs_within(scope)]
+        former = replace(self.pulses, start_s=start_s)[moved & self.units.within(scope)]
         return former.ripple_w() + float((former.height_w * former.length_s).sum()) / PERIOD_S
 
     def ripple_now_w(self, scope: int) -> float:
@@ -224,7 +225,9 @@ class SiteSnapshot:
         if not (self.draws.sliced & (ordered | ~self.top_run) & (settled != ordered)).any():
             return self.ripple_w(scope)
         pulses = self.draws.pulses(self.units, self._pulse_cap_w, settled)
-        return max(self.ripple_w(scope), float(pulses.ripple_w(self.jobs_within(scope)).max()))
+        return max(
+            self.ripple_w(scope), float(pulses.ripple_w(self.units.share_within(scope)).max())
+        )
 
     @derived
     def _ripples_w(self) -> dict[int, float]:
@@ -274,12 +277,17 @@ class SiteSnapshot:
         return max(ramp_limit.step_beside_w(inventory.site, widest_w) - resume_w, 0.0)
 
     @derived
-    def job_hall(self) -> Ints:
-        return self.inventory.hall[self.units.heads]
+    def busy_w(self) -> Floats:
+        """By unit: what it draws above idle with nothing held back."""
+        draws, parts = self.draws, self.units.parts
+        want_w = (draws.low_w[parts.heads] + draws.high_w[parts.heads]) / 2
+        return self.units.sum_parts((want_w - self.inventory.idle_w[parts.heads]) * parts.size)
 
     @derived
     def job_period_s(self) -> Floats:
-        return self.profiles.swing_period_s[self.allocations.workload[self.units.heads]]
+        """By unit: the longest period with which any part of it swings."""
+        workload = self.allocations.workload[self.units.parts.heads]
+        return -self.units.least(-self.profiles.swing_period_s[workload])
 
     def demand_w(self, spec: JobSpec, server: int) -> float:
         """What a job is declared to draw beyond idle, on servers like this one."""
@@ -289,11 +297,8 @@ class SiteSnapshot:
             min(busy_w, inventory.peak_w[server]) - inventory.idle_w[server]
         )
 
-    def jobs_within(self, scope: int) -> Mask:
-        return self.inventory.within(scope)[self.units.heads]
-
     def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
-        return swing_margin_w(swings_w[self.jobs_within(scope)])
+        return swing_margin_w(swings_w * self.units.share_within(scope))
 
     def meter_margin_w(self, level_w: Floats, scope: int) -> float:
         return meter_margin_w(self.ratings, level_w * self.inventory.within(scope))

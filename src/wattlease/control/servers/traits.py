@@ -1,6 +1,9 @@
 """What a job's description lets the leader do to it, and how soon."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
+
+import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.model.jobs import JobSpec, PauseMode
@@ -28,7 +31,7 @@ MEANS: dict[PauseMode, Means] = {
 
 
 class Traits(NamedTuple):
-    """`Allocations` and `Load` keep an array of each, under the same name."""
+    """`Units` has an array of each, under the same name."""
 
     weight: float = 1.0
     full_speed: bool = False
@@ -46,8 +49,13 @@ class Traits(NamedTuple):
     """Its last tries at a checkpoint have failed, so parking it backs no promise."""
 
 
-LEFT_ALONE = {"full_speed": True, "pausable": False, "movable": False, "parkable": False}
-"""The traits of a job that has a server in shadow."""
+TRAITS = np.dtype(
+    [
+        (name, np.float32 if name in ("pause_s", "duty") else kind)
+        for name, kind in Traits.__annotations__.items()
+    ]
+)
+"""The same as a row of an array. Those that meet readings have the readings' precision."""
 
 
 def _least_step_w(spec: JobSpec, site: Site) -> float:
@@ -64,6 +72,13 @@ def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
 def is_too_large_to_stop(spec: JobSpec, site: Site) -> bool:
     """Ranks wait for each other, so a gang comes back in one step however it is resumed."""
     return _least_step_w(spec, site) > ramp_limit.largest_step_w(site)
+
+
+def can_pause_together(parts: Sequence[JobSpec], site: Site) -> bool:
+    """The parts of a job stop and resume together, so it is their sum that must fit the ramp."""
+    sliced = any(part.pause == "slice" for part in parts)
+    most_w = ramp_limit.largest_pulse_w(site) if sliced else ramp_limit.largest_step_w(site)
+    return sum(_least_step_w(part, site) for part in parts) <= most_w
 
 
 def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:

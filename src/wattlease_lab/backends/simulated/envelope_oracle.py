@@ -100,7 +100,6 @@ class EnvelopeOracle:
         risks = outlook.risks.among(self._failing())
         high_w[risks.servers] += risks.extra_w - risks.expected_w
         high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
-        job_swing_w = snapshot.units.sum(swing_w)
         totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
         lent_w = np.maximum(-envelope.error_w, 0)
         lent_w = np.append(lent_w, lent_w.sum())
@@ -110,7 +109,7 @@ class EnvelopeOracle:
                 - envelope.overhead_w * (scope == WHOLE_SITE)
                 # What jobs are not drawing is lent out, since the slack over a target covers it.
                 + lent_w[scope]
-                + swing_margin_w(job_swing_w[snapshot.jobs_within(scope)])
+                + swing_margin_w(snapshot.units.sum_within(swing_w, scope))
                 + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
                 + snapshot.ripple_now_w(scope)
             )
