@@ -179,12 +179,16 @@ class RampBook:
             paces.append(float((page.rooms_w(swings, 0.0) / spans_s).min()))
         return SUSTAINED * min(paces)
 
-    def most_rise_w(self, now: LeaseTime) -> float:
-        """By all claims, at their worst: how far power can have risen in the second until now."""
-        page, (swings, ripple_w, overdue_w) = self._second, self.standing
-        ordered_w = page.forecast.ahead_w(now)[:, :2].max(initial=0)
-        slack_w = page.limit_w - page.usable_w
-        return float(ordered_w + swings.total_w + ripple_w + overdue_w + slack_w)
+    def most_ordered_w(self, now: LeaseTime) -> float:
+        """The most that the granted claims can have added, in the second until now."""
+        return float(self._second.forecast.ahead_w(now)[:, :2].max(initial=0))
+
+    @property
+    def most_unordered_w(self) -> float:
+        """The most that the standing claims can add in a second, with the slack for errors."""
+        swings, ripple_w, overdue_w = self.standing
+        slack_w = self._second.limit_w - self._second.usable_w
+        return float(swings.total_w + ripple_w + overdue_w + slack_w)
 
     def _grantable(self, claims: Claims, now: LeaseTime, may_go_alone: bool) -> int:
         sums_w = np.cumsum(claims.watts.sum(axis=0))
