@@ -16,6 +16,8 @@ class CapSpeed(Struct, frozen=True, array_like=True, gc=False):
     """How long a server type's caps were seen to take."""
     rated_s: float
     """The site's `cap_settle_s` at the time."""
+    gradual: bool = False
+    """Most were read part of the way down, on course to take about their rated time or longer."""
 
 
 class StopSample(Struct, frozen=True, array_like=True, gc=False):

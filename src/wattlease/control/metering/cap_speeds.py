@@ -26,13 +26,15 @@ QUICKER = 0.25
 SLOW = 1.25
 """Times the rating. Under that, the samples' own error could explain it."""
 ALIKE = 0.75
-"""Times the rating. If even the quicker caps take this long, all are taken to move alike."""
+"""Times the rating. The types whose caps mostly take at least this long are taken to move alike."""
+LEAST_COURSES = 2
+"""Of falls that were read while a rated one would still have been under way."""
 NEWS = 0.05
 """A slow finding is replaced by one that differs by this share."""
 
 
 class CapSpeeds:
-    """It keeps the inventory's `ratings` and `untimed` up to date."""
+    """It keeps the inventory's `ratings`, `untimed` and `timed_alike` up to date."""
 
     def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
         self._inventory = inventory = allocations.inventory
@@ -41,7 +43,7 @@ class CapSpeeds:
         self._names = [kind.name for kind in inventory.site.server_types]
         self._changed_at = np.full(inventory.count, LONG_AGO)
         self._heeded = np.zeros(inventory.count, bool)
-        """It was answering at the last look."""
+        """It was answering, and its job running, at the last look. A resume is no fall."""
         self._due = np.zeros(inventory.count, bool)
         """Its cap was lowered from a known point, and that fall has not been sampled."""
         self._falls = np.zeros((3, inventory.count))
@@ -51,7 +53,14 @@ class CapSpeeds:
         self._samples_s: defaultdict[int, deque[float]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
-        self._settle_s = self._logged()
+        self._courses: defaultdict[int, deque[bool]] = defaultdict(
+            lambda: deque(maxlen=KEPT_SAMPLES)
+        )
+        """By type: whether each such fall was gradual."""
+        logged = self._logged()
+        self._settle_s = {kind: speed.settle_s for kind, speed in logged.items()}
+        for kind in (kind for kind, speed in logged.items() if speed.gradual):
+            self._courses[kind].extend([True] * LEAST_SAMPLES)
         for kind, seen_s in self._settle_s.items():
             # An earlier leader's finding is not overturned by the first few falls of this one's.
             if self._is_slow(seen_s):
@@ -86,10 +95,16 @@ class CapSpeeds:
         """Returns the servers whose falls it has just timed, or given up on."""
         self._follow(snapshot, probed)
         due = self._due.copy()
-        servers, settle_s = self._sample(snapshot)
+        servers, elapsed_s, left = self._sample(snapshot)
+        # One that is over already took at least until the reading before, as when a cap is late.
+        at_least_s = np.maximum(elapsed_s - self._inventory.site.timing.renew_s, 0)
+        settle_s = np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
+        telling = (left > SETTLED) | (elapsed_s < (1 - left) * ALIKE * self._rated_s)
         kinds = self._inventory.type[servers]
         for kind in np.unique(kinds).tolist():
             self._samples_s[kind].extend(settle_s[kinds == kind].tolist())
+            courses = settle_s[(kinds == kind) & telling] > ALIKE * self._rated_s
+            self._courses[kind].extend(courses.tolist())
             if len(self._samples_s[kind]) >= LEAST_SAMPLES:
                 self.conclude(kind)
         self._log()
@@ -100,11 +115,14 @@ class CapSpeeds:
         quick_s, usual_s = np.quantile(self._samples_s[kind], (QUICKER, 0.5)).tolist()
         return float(usual_s if self._is_slow(quick_s) else quick_s)
 
-    def _sample(self, snapshot: SiteSnapshot) -> tuple[Ints, Floats]:
-        """By the first reading from past the middle of a rated fall that shows it under way."""
+    def _sample(self, snapshot: SiteSnapshot) -> tuple[Ints, Floats, Floats]:
+        """The falls that can be timed now, how long each has run, and the share that is left.
+
+        That is by the first reading from past the middle of a rated fall that shows it under way.
+        """
         envelope, site = snapshot.envelope, self._inventory.site
         if not len(at := np.flatnonzero(self._due)):
-            return at, np.zeros(0)
+            return at, np.zeros(0), np.zeros(0)
         began_at, from_w, cap_w = self._falls[:, at]
         draw_w = envelope.server_table.readings["draw_w"][at]
         elapsed_s = envelope.standing.heard[at] - began_at - site.ratings.meter_lag_s
@@ -116,10 +134,7 @@ class CapSpeeds:
         telling = (cap_w < was_w * (1 - LEAST_FALL)) & (elapsed_s < RESTED_S)
         ripe = telling & (elapsed_s > self._rated_s / 2) & (draw_w < was_w * (1 - MOVED))
         self._due[at] = telling & ~ripe
-        left, elapsed_s = (draw_w - cap_w)[ripe] / (from_w - cap_w)[ripe], elapsed_s[ripe]
-        # One that is over already took at least until the reading before, as when a cap is late.
-        at_least_s = np.maximum(elapsed_s - site.timing.renew_s, 0)
-        return at[ripe], np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
+        return at[ripe], elapsed_s[ripe], (draw_w - cap_w)[ripe] / (from_w - cap_w)[ripe]
 
     def _follow(self, snapshot: SiteSnapshot, probed: Mask) -> None:
         """A fall is timed from its first order, through any trims.
@@ -135,7 +150,7 @@ class CapSpeeds:
         rest_s = np.where(probed & ~self._due, 0, RESTED_S)
         new = np.flatnonzero(changes.at > np.maximum(self._changed_at, server_table.since) + rest_s)
         self._due[new] = self._heeded[new] & (server_table.cap_w[new] <= cap_w[new] + 1)
-        self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive
+        self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive & snapshot.running
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
         np.copyto(self._free_w, server_table.readings["draw_w"], where=~probed)
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
@@ -149,21 +164,26 @@ class CapSpeeds:
     def _loggable(self) -> bool:
         return self._ledger.state.format >= FIRST_FORMAT
 
-    def _logged(self) -> dict[int, float]:
+    def _logged(self) -> dict[int, CapSpeed]:
         """By type. Under another rating the readings would have been taken at other moments."""
         return {
-            self._inventory.type_index[name]: speed.settle_s
+            self._inventory.type_index[name]: speed
             for name, speed in self._ledger.state.cap_speeds.items()
             if name in self._inventory.type_index and speed.rated_s == self._rated_s
         }
 
     def _log(self) -> None:
-        if self._loggable and self._settle_s != self._logged():
-            speeds = {
-                self._names[kind]: CapSpeed(seen_s, self._rated_s)
-                for kind, seen_s in self._settle_s.items()
-            }
-            self._decisions.decide(self, CapsTimed(speeds))
+        speeds = {
+            kind: CapSpeed(seen_s, self._rated_s, self._is_gradual(kind))
+            for kind, seen_s in self._settle_s.items()
+        }
+        if self._loggable and speeds != self._logged():
+            by_name = {self._names[kind]: speed for kind, speed in speeds.items()}
+            self._decisions.decide(self, CapsTimed(by_name))
+
+    def _is_gradual(self, kind: int) -> bool:
+        courses = self._courses[kind]
+        return len(courses) >= LEAST_COURSES and sum(courses) >= (1 - QUICKER) * len(courses)
 
     def _rate(self) -> None:
         inventory, seen_s = self._inventory, max(self._settle_s.values(), default=0.0)
@@ -172,7 +192,8 @@ class CapSpeeds:
         untimed = np.full(len(self._names), self._loggable)
         untimed[list(self._logged())] = False
         inventory.untimed = untimed[inventory.type]
-        logged_s, least_s = self._logged(), ALIKE * inventory.ratings.cap_settle_s
-        inventory.timed_alike = np.array(
-            [logged_s.get(x, 0) > least_s for x in range(len(untimed))]
-        )
+        alike = np.zeros(len(self._names), bool)
+        for kind, speed in self._logged().items():
+            as_slow = not self._is_slow(seen_s) or speed.settle_s > ALIKE * seen_s
+            alike[kind] = speed.gradual and as_slow
+        inventory.timed_alike = alike
