@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.ramp.book import RampBook
-from wattlease.control.ramp.claims import Cause, Claims, Course, StandingClaims, Swings
+from wattlease.control.ramp.claims import Cause, Course, RiseClaims, StandingClaims, Swings
 from wattlease.model import api
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings
@@ -27,7 +27,7 @@ def quiet_book(site=SITE, steps_w=(), period_s=600.0):
 def take(book, each_w, now, course=Course.STEP, **more):
     """How many of these raises it grants."""
     watts = np.outer(np.arange(len(Course)) == course, each_w)
-    return book.grant(Claims(Cause.RAISE, watts, now, now + SITE.timing.raise_s, **more), now)
+    return book.grant(RiseClaims(Cause.RAISE, watts, now, now + SITE.timing.raise_s, **more), now)
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -13,7 +13,14 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats
-from wattlease.control.ramp.claims import Cause, Claims, Course, Priority, StandingClaims, Swings
+from wattlease.control.ramp.claims import (
+    Cause,
+    Course,
+    Priority,
+    RiseClaims,
+    StandingClaims,
+    Swings,
+)
 from wattlease.control.ramp.forecast import (
     CASES,
     SLOTS,
@@ -71,7 +78,7 @@ class _Page:
         rooms_w = np.where(_IS_USUAL, usual_w, np.maximum(limit_w - wild_w, usual_w))
         return np.maximum(rooms_w - ripple_w, SLOWEST * limit_w)
 
-    def fitting(self, claims: Claims, rooms_w: Floats, booked_w: Floats) -> int:
+    def fitting(self, claims: RiseClaims, rooms_w: Floats, booked_w: Floats) -> int:
         """How many of these fit, from the front. `rooms_w` has a column for each claim."""
         shares = self.forecast.shares(claims.earliest, claims.latest)
         booked_w = widened(booked_w, shares.shape[2])[:, : shares.shape[2]]
@@ -115,7 +122,7 @@ class RampBook:
         """A save has been let in since the standing claims were last replaced."""
         self.standing = self.standing._replace(overdue_w=self.standing.overdue_w + more_w)
 
-    def grant(self, claims: Claims, now: LeaseTime, may_go_alone: bool = True) -> int:
+    def grant(self, claims: RiseClaims, now: LeaseTime, may_go_alone: bool = True) -> int:
         """Book as many of these claims as fit, from the front, and return how many that is."""
         for page in self._pages:
             page.forecast.advance(now)
@@ -127,7 +134,7 @@ class RampBook:
             self._add(claims.watts[:, :count].sum(axis=1), claims.earliest, claims.latest)
         return count
 
-    def narrow(self, granted: Claims, begun_by: Floats) -> None:
+    def narrow(self, granted: RiseClaims, begun_by: Floats) -> None:
         """These claims' rises are now known to have begun by these times, one for each."""
         for forecast in (page.forecast for page in self._pages):
             was = forecast.shares(granted.earliest, granted.latest)
@@ -190,7 +197,7 @@ class RampBook:
         slack_w = self._second.limit_w - self._second.usable_w
         return float(swings.total_w + ripple_w + overdue_w + slack_w)
 
-    def _grantable(self, claims: Claims, now: LeaseTime, may_go_alone: bool) -> int:
+    def _grantable(self, claims: RiseClaims, now: LeaseTime, may_go_alone: bool) -> int:
         sums_w = np.cumsum(claims.watts.sum(axis=0))
         if claims.priority == Priority.FILLS_GAP:
             room_w = self.standing.ripple_w + max(self.free_w(now), 0.0)
@@ -202,7 +209,7 @@ class RampBook:
         alone = may_go_alone and self.is_clear(now) and not self._overdue_w(claims)
         return max(count, min(len(claims), int(alone)))
 
-    def _in_whole_gangs(self, claims: Claims, count: int) -> int:
+    def _in_whole_gangs(self, claims: RiseClaims, count: int) -> int:
         """Ranks wait for each other and then rise together, so a gang goes whole if it ever can."""
         if claims.unit is None or count == len(claims):
             return count
@@ -212,7 +219,7 @@ class RampBook:
         taken_w += self._overdue_w(claims) * bool(claims.watts[Course.STEP, count])
         return whole if whole or taken_w > NEARLY_CLEAR * self.room_w else count
 
-    def _fitting(self, claims: Claims, booked: bool) -> int:
+    def _fitting(self, claims: RiseClaims, booked: bool) -> int:
         """Beside the standing claims, and beside what is `booked` or else in an empty book."""
         count = len(claims)
         for page, room_w in zip(self._pages, self._rooms_w, strict=True):
@@ -225,12 +232,12 @@ class RampBook:
             count = min(count, page.fitting(claims, rooms_w, page.forecast.booked_w * booked))
         return count
 
-    def _overdue_w(self, claims: Claims) -> float:
+    def _overdue_w(self, claims: RiseClaims) -> float:
         """A save's writes come before its return. A promise cannot wait for a slow program."""
         exempt = claims.cause == Cause.WRITE or claims.priority > Priority.ORDINARY
         return 0.0 if exempt else self.standing.overdue_w
 
-    def _awaits_overdue(self, claims: Claims, granted: int) -> bool:
+    def _awaits_overdue(self, claims: RiseClaims, granted: int) -> bool:
         if granted or not self._overdue_w(claims):
             return False
         first = 1 if claims.unit is None else np.count_nonzero(claims.unit == claims.unit[0])

@@ -90,7 +90,7 @@ class StandingClaims(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Claims:
+class RiseClaims:
     """A queue of rises that ask for room. The book grants them from the front."""
 
     cause: Cause
@@ -115,7 +115,7 @@ class Claims:
         earliest: LeaseTime,
         latest: LeaseTime,
         priority: Priority = Priority.ORDINARY,
-    ) -> "Claims":
+    ) -> "RiseClaims":
         """Rises that may come all at once, such as boots."""
         watts = np.zeros((len(Course), len(each_w)))
         watts[Course.STEP] = each_w

@@ -14,8 +14,8 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import SUSTAINED, RampBook
-from wattlease.control.ramp.claims import Cause, Claims, Priority, StandingClaims
-from wattlease.control.ramp.headroom import Headroom
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims
+from wattlease.control.ramp.headroom import RoomUnderLimits
 from wattlease.control.ramp.queue import RaiseQueue, as_claims, line_up
 from wattlease.control.ramp.ripple import SiteRipple, Troughs
 from wattlease.control.ramp.saves import SaveClaims
@@ -42,12 +42,12 @@ class RampDesk:
     def __init__(self, inventory: Inventory, server_table: ServerTable, book: RampBook) -> None:
         self.book = book
         self._raise_s = inventory.site.timing.raise_s
-        self._headroom = Headroom(inventory)
+        self._headroom = RoomUnderLimits(inventory)
         self._strays = StraySwings(inventory)
         self._saves = SaveClaims(book, inventory.count)
         self._troughs = Troughs(1 + self._raise_s)
         self.slices = SliceKeeper(server_table, book, inventory.count)
-        self._unanswered: list[tuple[Claims, Ints]] = []
+        self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
         self._capped_for_save = np.zeros(inventory.count, bool)
         """Its cap is down only for a save, which is no sign that the site is held back."""
@@ -91,7 +91,7 @@ class RampDesk:
     ) -> int:
         """Room for rises that take no lease, such as boots. Returns how many servers get it."""
         fit = self._headroom.fitting(servers, each_w)
-        claims = Claims.steps(cause, each_w[:fit], now, now + self._raise_s, priority)
+        claims = RiseClaims.steps(cause, each_w[:fit], now, now + self._raise_s, priority)
         count = self.book.grant(claims, now)
         if count == fit < len(servers):
             self.book.note_wait(cause, priority, now)
@@ -100,7 +100,9 @@ class RampDesk:
 
     def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
         """The same for a start that another scheduler will place, and we will see only later."""
-        claims = Claims.steps(Cause.OTHER_SCHEDULER, np.array([rise_w]), now, now + self._raise_s)
+        claims = RiseClaims.steps(
+            Cause.OTHER_SCHEDULER, np.array([rise_w]), now, now + self._raise_s
+        )
         if not (self._headroom.fits_anywhere(rise_w, now) and self.book.grant(claims, now)):
             return False
         self._headroom.spend_anywhere(rise_w, now, now + within_s)

@@ -20,7 +20,7 @@ MORE_ROOM = 1.25
 for `WARY_S`. At a target that only just has room for it, meters' noise would have it flap."""
 
 
-class Headroom:
+class RoomUnderLimits:
     def __init__(self, inventory: Inventory) -> None:
         self._inventory = inventory
         self.rooms: tuple[LimitRoom, ...] = ()

@@ -7,7 +7,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Mask
 from wattlease.control.plan.raises import Raises
-from wattlease.control.ramp.claims import Cause, Claims, Course, Priority
+from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims
 from wattlease.control.ramp.releases import in_balance, mending, ripple_growth_w
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.ramp.swings import HeldSwings
@@ -43,14 +43,14 @@ def as_claims(
     priority: Priority,
     swings: HeldSwings,
     ripple: SiteRipple,
-) -> Claims:
+) -> RiseClaims:
     """Each begins as its agent takes the raise, which expires if that is too late."""
     at, inventory = raises.servers, snapshot.inventory
     timed = inventory.timed_alike[inventory.type[at]]
     watts = np.empty((len(Course), len(at)))
     watts[Course.STEP] = raises.quick_w
     watts[Course.CAP], watts[Course.TIMED_CAP] = raises.slow_w * ~timed, raises.slow_w * timed
-    return Claims(
+    return RiseClaims(
         Cause.RAISE,
         watts,
         snapshot.now,

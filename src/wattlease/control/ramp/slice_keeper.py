@@ -11,7 +11,7 @@ from wattlease.control.plan.balance import release_order
 from wattlease.control.plan.gaps import Ceiling, shifts
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import RampBook
-from wattlease.control.ramp.claims import Cause, Claims, Priority
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
@@ -146,7 +146,7 @@ class SliceKeeper:
         grown_w = np.minimum(grown_w, spare_w[WHOLE_SITE])
         latest = now + snapshot.inventory.site.timing.raise_s
         if not self._book.grant(
-            Claims.steps(Cause.SHIFT, grown_w, now, latest, Priority.FILLS_GAP), now
+            RiseClaims.steps(Cause.SHIFT, grown_w, now, latest, Priority.FILLS_GAP), now
         ):
             return None
         return self._orders(snapshot, units.heads[rows], slots * SLOT_S)
