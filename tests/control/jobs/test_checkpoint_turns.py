@@ -44,7 +44,7 @@ def test_a_checkpoint_that_was_asked_for_does_not_pass_to_the_servers_next_job()
 def test_checkpoints_that_each_take_long_do_not_pile_up():
     world, cluster, _ = site(12, JobGroup("work", 12, checkpoint_every_s=30), 1)
     world.run_for(150)
-    assert len(cluster.leader().core.leader._checkpoints.attempts) <= 2
+    assert len(cluster.leader().core.leader.jobs.checkpoints.attempts) <= 2
 
 
 def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
@@ -55,5 +55,5 @@ def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
     world.run_for(30)
     before = checkpoints(cluster)
     world.run_for(30)
-    assert cluster.leader().core.leader._checkpoints.attempts[hung.number].hold
+    assert cluster.leader().core.leader.jobs.checkpoints.attempts[hung.number].hold
     assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3

@@ -116,7 +116,7 @@ def test_a_save_that_fails_is_shown_and_the_move_is_made_once_it_works():
     view = job(site)
     assert "last checkpoint failed" in view.why and before.servers[0] in view.why
     assert view.cause == HIDDEN  # It holds the job's own words, and this client is no operator.
-    assert "No space" in site.leader.jobs.view(site.leader.ledger.job_named[JOB]).cause
+    assert "No space" in site.leader.jobs.requests.view(site.leader.ledger.job_named[JOB]).cause
     afflict(site, "failed_save", [0], begins=False)
     site.wait(8)
     view = job(site)

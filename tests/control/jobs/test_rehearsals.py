@@ -118,7 +118,7 @@ def test_a_job_of_an_earlier_release_goes_on_and_is_never_told(monkeypatch):
 def test_a_check_that_needs_no_files_fails_the_job_at_its_first_try_and_blames_no_server():
     live = running()
     server = live.cluster.site.index_of[job(live).servers[0]]
-    failures, said = live.leader._instances.failures, "its check prints 1 in an empty folder"
+    failures, said = live.leader.jobs.instances.failures, "its check prints 1 in an empty folder"
     failures.hear(server, Failed(job(live).token, 125, said, hopeless=True), live.snapshot().now)
     failures.exited(live.leader.ledger.job_named["j"], [server], live.snapshot().now)
     live.wait(10)

@@ -14,8 +14,8 @@ def test_a_wrong_off_does_not_end_the_job_of_a_server_that_reports():
     leader, clock = live.leader, live.cluster.leader().clock
     token = int(leader.allocations.token[0])
     for _ in range(5):
-        leader.sleep._reading[0] = clock.read(), token
-        leader.sleep.switch_read(0, False, clock.read())
+        leader.jobs.sleep._reading[0] = clock.read(), token
+        leader.jobs.sleep.switch_read(0, False, clock.read())
         live.wait(2)
     assert leader.allocations.token[0] == token
     assert leader.allocations.job_on(0).state == "running"

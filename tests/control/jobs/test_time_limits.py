@@ -86,7 +86,7 @@ def test_the_log_never_charges_a_job_more_than_the_leader_does(monkeypatch):
         for job in leader.ledger.job_on.values():
             counted_s = leader.ledger.state.counted_s
             run_s = 0 if job.left_at_s is None else max(counted_s - job.left_at_s, 0)
-            exact_s = leader._time_limits._left_s[leader.allocations.servers_of[job.number][0]]
+            exact_s = leader.jobs.time_limits._left_s[leader.allocations.servers_of[job.number][0]]
             gaps_s.append(job.left_s - run_s - exact_s)
     assert -0.01 < min(gaps_s) <= max(gaps_s) < 3 * time_limits.LOG_EVERY_S
 

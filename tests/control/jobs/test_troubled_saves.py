@@ -71,7 +71,7 @@ def test_a_leaving_job_whose_save_has_failed_no_longer_has_the_storage_to_itself
     world.run_for(4)
     before = checkpoints(cluster)
     world.run_for(5)
-    assert cluster.leader().core.leader._checkpoints.attempts[bad.number].hold
+    assert cluster.leader().core.leader.jobs.checkpoints.attempts[bad.number].hold
     assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3
 
 

@@ -5,7 +5,7 @@ from dataclasses import InitVar, dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Ints, Mask, fitting
+from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.jobs.capacity import Capacity
@@ -16,7 +16,7 @@ from wattlease.control.jobs.savings import find_halls, worthwhile
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.governor import Governor, ParkingNeeds
+from wattlease.control.power.governor import ParkingNeeds
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.allocations import Allocations
@@ -26,6 +26,8 @@ from wattlease.ledger.entries import JobStaying
 from wattlease.ledger.memory import Preparations
 from wattlease.model.timing import LeaseTime
 
+EVERY_S, WHILE_KEPT_S = 0.5, 2.0
+"""How often it looks. Each look costs a floor, which a limit that is being kept seldom needs."""
 EARLIEST_S = 120.0
 """Moves and parks that only save throughput begin no longer than this before an event is due."""
 WINDOW_SHARE = 0.02
@@ -47,17 +49,17 @@ class Evacuation:
     allocations: Allocations
     commitments: Commitments
     schedules: ScheduleSource
-    governor: InitVar[Governor]
     copy_manager: CopyManager
     decisions: Decisions
     now: InitVar[LeaseTime]
 
-    def __post_init__(self, governor: Governor, now: LeaseTime) -> None:
+    def __post_init__(self, now: LeaseTime) -> None:
         count = self.allocations.inventory.count
-        self.promised = PromisedParking(self.commitments, governor, count)
+        self.promised = PromisedParking(self.commitments, self.schedules.governor, count)
         self.sleepy: Mask = np.zeros(count, bool)
         """The servers to switch off whenever they are empty."""
         self._leaving_since = np.full(count, NEVER)
+        self._ticked_at = LONG_AGO
         self._memory = self.commitments.memory
         if not self._memory.is_logged:
             deep = (x for x in self.commitments.near if x.target_w < x.baseline_w)
@@ -84,7 +86,14 @@ class Evacuation:
         next_up = self.promised.next_up | self.allocations.leaving
         return ParkingNeeds(self.promised.spared, next_up)
 
+    def is_due(self, now: LeaseTime) -> bool:
+        near = self.commitments.near
+        kept = near and near[-1].due <= self._ticked_at and not self.schedules.governor.over
+        at_rest = kept and not (self.commitments.acting or self.allocations.departing)
+        return now - self._ticked_at >= (WHILE_KEPT_S if at_rest else EVERY_S)
+
     def tick(self, snapshot: SiteSnapshot, resting: Mask) -> None:
+        self._ticked_at = snapshot.now
         # A job whose saves fail is tried ever less often where it is, and leaves once one works.
         drained = self.allocations.withdrawn & snapshot.allocations.movable
         drained &= ~snapshot.allocations.saves_fail

@@ -46,14 +46,15 @@ class Probes:
         """Whether jobs are slowed for this, or may be about to be, or offers await the result."""
         return self.caps.busy or self.stops.busy or self._seen_token < self._ledger.state.last_token
 
-    def tick(self, snapshot: SiteSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot, spare_load_w: float) -> None:
+        """The load may dip by `spare_load_w`, and leave the reserves whole."""
         now, last_token = snapshot.now, self._ledger.state.last_token
         if last_token != self._seen_token:
             self._seen_token, self._placed_at = last_token, now
         starting = now < max(self._placed_at, self._ramp.raised_at) + STARTING_S
         free = self._is_free(now)
         # A reserve that is short already can only gain by more being measured.
-        spare_w = NEVER if (spare_w := self._commitments.spare_load_w) < 0 else spare_w
+        spare_w = NEVER if spare_load_w < 0 else spare_load_w
         self.caps.tick(snapshot, free, starting, spare_w)
         self.stops.tick(snapshot, free, starting, spare_w, wait=self.caps.in_hand)
 

@@ -52,6 +52,7 @@ class Grants:
         server_table: ServerTable,
         send: Callable[[str, Grant], None],
         vouched_at: Callable[[], LeaseTime],
+        committed: Callable[[], bool],
         now: LeaseTime,
     ) -> None:
         self._inventory = inventory
@@ -73,7 +74,7 @@ class Grants:
         self._flushed_number = 0
         self._unseen: tuple[list[LeaseTime], Floats] = [], np.zeros(inventory.count)
         """Until when relays may have renewed leases unheard: by relay, and so by server."""
-        self.committed: Callable[[], bool] = lambda: True
+        self._committed = committed
         """Whether the site may have a commitment, which `wattlease release` must know."""
 
     @cached_property
@@ -227,7 +228,7 @@ class Grants:
                 grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
             )
         grant.format, grant.history = self._server_table.format, self._server_table.history
-        grant.committed, grant.release_s = self.committed(), self._release_s
+        grant.committed, grant.release_s = self._committed(), self._release_s
         self._send(link.name, grant)
 
     def _table(self, index: int, quoted_at: LeaseTime) -> bytes:

@@ -14,14 +14,14 @@ from wattlease.model.timing import LeaseTime
 
 
 class ServerTable:
-    def __init__(self, inventory: Inventory, term: int, now: LeaseTime) -> None:
+    def __init__(self, inventory: Inventory, term: int, now: LeaseTime, history: int = 0) -> None:
         self._inventory = inventory
         self._timing = inventory.site.timing
         self.term = term
         self.since = now
         self.format = 0
         """The one in use, which every grant names."""
-        self.history = 0
+        self.history = history
         """The name of the log's history, in which `term` counts."""
         count = inventory.count
         self.readings = ServerReadings(count)
@@ -67,6 +67,9 @@ class ServerTable:
         table.readings = freeze(thawed(self.readings))
         table.switches, table.shifts = shared(self.switches), shared(self.shifts)
         return freeze(thawed(table))
+
+    def has_new_acknowledgements(self) -> bool:
+        return bool(self.acknowledged(np.flatnonzero(self.owed_since < NEVER)).any())
 
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)

@@ -64,5 +64,5 @@ def _read(leader: Leader, now: float, rng: Random) -> None:
             )
             leader.desk.reserves.judge(request, "", leader.view(), quote=True)
         case _:
-            leader.jobs.page(api.ListJobs())
+            leader.jobs.requests.page(api.ListJobs())
             Reports(leader).servers().racks(hall)
