@@ -134,7 +134,7 @@ class Checkpoints:
         """
         now = snapshot.now
         able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
-        able &= (snapshot.phase >= Phase.RUNNING) & (snapshot.phase <= Phase.HELD)
+        able &= (snapshot.phase >= Phase.RUNNING.value) & (snapshot.phase <= Phase.HELD.value)
         unfit = snapshot.units.servers(snapshot.units.tally(~able) > 0)
         for attempt in list(self.attempts.values()):
             if not (attempt.hold or attempt.whole_at) and (
@@ -146,7 +146,7 @@ class Checkpoints:
         self._begin_for_leaving(snapshot, unfit, needed)
         awaiting_room = self._release_forgotten(snapshot)
         if not (parking or awaiting_room or self.urgent(now)):
-            restoring = bool((snapshot.phase == Phase.FETCHING).any())
+            restoring = bool((snapshot.phase == Phase.FETCHING.value).any())
             self._begin_routine(snapshot, unfit, limited | restoring)
         self._ask(snapshot, parking)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
@@ -374,8 +374,10 @@ class Checkpoints:
         allocations, units, now = self.allocations, snapshot.units, snapshot.now
         idle = snapshot.current & ~self._attempting & ~allocations.stopping
         self._unreleased &= idle
-        saving = snapshot.phase == Phase.SAVING
-        held = self._unreleased | (snapshot.phase == Phase.HELD) | (saving & allocations.leaving)
+        saving = snapshot.phase == Phase.SAVING.value
+        held = (
+            self._unreleased | (snapshot.phase == Phase.HELD.value) | (saving & allocations.leaving)
+        )
         waiting = (held | saving) & idle & snapshot.responsive
         held = units.servers(units.tally(held & waiting) > 0)
         held &= ~self.ramp.claim_returns(held, snapshot)

@@ -189,8 +189,8 @@ class InstanceReconciler:
             if not (job.spec.external and snapshot.responsive[server]):
                 self._lose(job, server, "was declared dead")
         reporting = live & snapshot.current & snapshot.responsive
-        self._end_failed(reporting & (snapshot.phase == Phase.FAILED), snapshot.now)
-        done = reporting & (snapshot.phase == Phase.DONE)
+        self._end_failed(reporting & (snapshot.phase == Phase.FAILED.value), snapshot.now)
+        done = reporting & (snapshot.phase == Phase.DONE.value)
         if done.any():
             for head in parts.heads[parts.tally(done) == parts.size].tolist():
                 if ended := allocations.job_on(head):

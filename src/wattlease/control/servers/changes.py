@@ -74,7 +74,7 @@ class Changes:
         """One that was sent since the last look may be acknowledged, and over, by this one."""
         self._rising = rise_cap_w > 0
         self._last_w = np.maximum(self._last_w, rise_cap_w)
-        self._rise_cap_w = rise_cap_w.copy()
+        self._rise_cap_w = rise_cap_w
 
     def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
@@ -98,7 +98,8 @@ class Changes:
         """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
         self._failed_at[over] = standing.now
-        at = np.flatnonzero((self._failed_at > standing.now - FAILURE_S) & ~over)
+        if not len(at := np.flatnonzero((self._failed_at > standing.now - FAILURE_S) & ~over)):
+            return over
         cap_w, running = standing.cap_w[at], standing.running[at]
         tried = (cap_w == self._cap_w[at]) & (running == self._running[at])
         # A cap at about what the job wants looks the same whether it works or not.
@@ -120,42 +121,62 @@ class Changes:
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
         return over | (draw_w > standing.cap_w * (1 + self._misread))
 
-    def note_readings(self, standing: Standing, draw_w: Floats, least_w: Floats) -> None:
-        moved = (draw_w != self._reading_w) | ~standing.running | (not self._ratings.meter_noise)
-        self._moved_at[moved], self._reading_w = standing.now, draw_w.copy()
-        low = draw_w < np.minimum(least_w, standing.cap_w) * (1 - self._misread)
-        self.unmoved = low & (standing.heard > self._moved_at)
-        self.frozen = low & (standing.heard > self._moved_at + FROZEN_S + self._ratings.meter_lag_s)
+    def note_readings(self, standing: Standing, draw_w: Floats, draws: Draws) -> None:
+        still = (draw_w == self._reading_w) & standing.running & bool(self._ratings.meter_noise)
+        self._moved_at[np.flatnonzero(~still)], self._reading_w = standing.now, draw_w
+        least_w = np.minimum(draws.low_w, standing.cap_w) * (1 - self._misread)
+        self.unmoved = self.frozen = low = (draw_w < least_w) & still & ~draws.empty
+        if low.any():
+            frozen_at = self._moved_at + FROZEN_S + self._ratings.meter_lag_s
+            self.unmoved = low & (standing.heard > self._moved_at)
+            self.frozen = low & (standing.heard > frozen_at)
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""
-        cap_w, now = standing.cap_w.copy(), standing.now
-        moving = np.flatnonzero(self._capped_at > now - self._ratings.cap_settle_s)
-        cap_w[moving] = self.falling_cap_w(moving, now)
-        if len(quiet := np.flatnonzero(standing.silent)):
+        cap_w = standing.cap_w.copy()
+        moving = self._capped_at > standing.now - self._ratings.cap_settle_s
+        at = np.flatnonzero(moving | standing.silent)
+        cap_w[at] = self._likely_caps_w(standing, draws, at)
+        return cap_w
+
+    def _likely_caps_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
+        cap_w, now = standing.cap_w[servers], standing.now
+        if (moving := self._capped_at[servers] > now - self._ratings.cap_settle_s).any():
+            cap_w[moving] = self.falling_cap_w(servers[moving], now)
+        if (silent := standing.silent[servers]).any():
+            quiet, from_w = servers[silent], cap_w[silent]
             left = cap_left(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
-            to_w = np.minimum(cap_w[quiet], self._inventory.safe_cap_w[quiet])
-            cap_w[quiet] = to_w + (self._start_w(quiet, cap_w[quiet], to_w, draws) - to_w) * left
+            to_w = np.minimum(from_w, self._inventory.safe_cap_w[quiet])
+            cap_w[silent] = to_w + (self._start_w(quiet, from_w, to_w, draws) - to_w) * left
         return cap_w
 
     def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
         """Its agent knows when a job was frozen, which a new leader would take to be just now."""
-        at = np.flatnonzero((stopped_s > 0) & (self.at > standing.heard - stopped_s + DATED_S))
-        at = at[~standing.running[at] & ~draws.sliced[at] & self._by_stop[at]]
+        frozen = ~standing.running & ~draws.sliced & self._by_stop & (stopped_s > 0)
+        if not len(at := np.flatnonzero(frozen)):
+            return
+        at = at[self.at[at] > standing.heard[at] - stopped_s[at] + DATED_S]
         frozen_at = standing.heard[at] - stopped_s[at] + DATED_S / 2
         self.at[at], self.was_w[at] = frozen_at, draws.high_w[at]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""
-        ratings, running = self._ratings, standing.running
-        stop_s = ratings.pause_settle_s + draws.stop.lag_s
-        settled_at = self.at + np.where(running, ratings.cap_settle_s, stop_s)
-        if len(at := np.flatnonzero(draws.sliced & ~running)):
+        ratings, shown_s = self._ratings, self._ratings.meter_lag_s + 1e-3
+        longest_s = ratings.pause_settle_s + float(draws.stop.lag_s.max(initial=0))
+        longest_s = max(longest_s, ratings.cap_settle_s + PERIOD_S) + shown_s + 1e-3
+        verified: Mask = standing.heard > np.maximum(self.at, self._capped_at) + longest_s
+        if not len(at := np.flatnonzero(~verified)):
+            return verified
+        running, changed_at = standing.running[at], self.at[at]
+        stop_s = ratings.pause_settle_s + draws.stop.lag_s[at]
+        settled_at = changed_at + np.where(running, ratings.cap_settle_s, stop_s)
+        if (slicing := draws.sliced[at] & ~running).any():
             # A new cap can be checked only at the top of a slice. A stop may never take hold.
             capped_at = self._capped_at[at] + ratings.cap_settle_s + PERIOD_S
-            stop_s = np.where(draws.running_share[at] < 1, stop_s[at], ratings.pause_settle_s)
-            settled_at[at] = np.maximum(capped_at, self.at[at] + stop_s)
-        return np.greater(standing.heard, settled_at + ratings.meter_lag_s + 1e-3)
+            stop_s = np.where(draws.running_share[at] < 1, stop_s, ratings.pause_settle_s)
+            settled_at = np.where(slicing, np.maximum(capped_at, changed_at + stop_s), settled_at)
+        verified[at] = standing.heard[at] > settled_at + shown_s
+        return verified
 
     def unsampled(self, steady: Mask, heard: Floats) -> Ints:
         """Those of these servers that have a new reading."""
@@ -176,7 +197,8 @@ class Changes:
         self._error_samples[servers] = samples * self._shows_what_lasts(servers)
         self._error_w[servers] += (seen_w - self._error_w[servers]) / samples
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
-        self._error_w[capless] = self._error_samples[capless] = 0
+        if capless.any():
+            self._error_w[capless] = self._error_samples[capless] = 0
 
     def _shows_what_lasts(self, servers: Ints | slice) -> Mask:
         """False if its job has only just stopped, so that a slow meter's last reading may show it.
@@ -200,20 +222,29 @@ class Changes:
         at_rest = ~standing.running & self._shows_what_lasts(slice(None))
         return np.maximum(all_w, 0), by_hall(error_w * at_rest)
 
-    def likely_w(self, standing: Standing, draws: Draws, metered: Mask) -> Floats:
-        """Readings are a second old, so a server that is changing is placed by the model."""
-        likely_w = draws.level_w(self.likely_cap_w(standing, draws), standing.running).copy()
-        at = np.flatnonzero(~metered & self._by_run)
-        elapsed_s = standing.now - self.at[at]
+    def likely_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
+        """Readings are a second old, so these servers, which are changing, go by the model."""
+        cap_w = self._likely_caps_w(standing, draws, servers)
+        likely_w = draws[servers].level_w(cap_w, standing.running[servers]).copy()
+        longest_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
+        moving = self._by_run[servers] & (self.at[servers] > standing.now - longest_s)
+        if not len(at := servers[moving]):
+            return likely_w
+        elapsed_s, to_w, was_w = standing.now - self.at[at], likely_w[moving], self.was_w[at]
         # One that runs, and was first seen above its level, is falling by a cap and not by a stop.
-        capped = standing.running[at] & (self.was_w[at] > likely_w[at])
+        capped = standing.running[at] & (was_w > to_w)
         left = np.where(
             capped, cap_left(self._ratings, elapsed_s), stop_left(self._ratings, elapsed_s)
         )
         # The level that it left is a bound, which a job that wants less than declared is under.
-        was_w = np.where(draws.empty[at], self.was_w[at], np.minimum(self.was_w, draws.high_w)[at])
-        likely_w[at] += (was_w - likely_w[at]) * left
+        was_w = np.where(draws.empty[at], was_w, np.minimum(was_w, draws.high_w[at]))
+        likely_w[moving] += (was_w - to_w) * left
         return likely_w
+
+    @property
+    def awaits_starts(self) -> bool:
+        """Whether some job has been launched or resumed that no reading has shown yet."""
+        return bool(self._started_at.max(initial=LONG_AGO) > LONG_AGO)
 
     def light(self, standing: Standing, draws: Draws, metered: Mask, likely_w: Floats) -> Ints:
         """The changing servers whose jobs want less than usual, so that their readings stand.
@@ -224,19 +255,23 @@ class Changes:
         shown_at = standing.heard - ratings.meter_lag_s
         shown = standing.running & (shown_at > self._started_at + ratings.pause_settle_s)
         at = np.flatnonzero(shown & ~metered & standing.responsive & ~draws.blind & ~draws.empty)
+        started_at = self._started_at[at]
+        self._started_at[np.flatnonzero(shown & (self._started_at > LONG_AGO))] = LONG_AGO
+        if not len(at):
+            return at
         draw_w = self._reading_w[at]
         cap_w = self.falling_cap_w(at, shown_at[at])
         cap_w = np.where(shown_at[at] > self._capped_at[at], cap_w, inventory.min_cap_w[at])
         under_w = np.minimum(np.minimum(cap_w, draws.low_w[at]), likely_w[at])
-        at = at[draw_w < under_w * (1 - 2 * self._misread)]
+        light = draw_w < under_w * (1 - 2 * self._misread)
         # Until this first reading, it was taken to draw at least its lowest cap.
-        new = at[self._started_at[at] > LONG_AGO]
+        first = light & (started_at > LONG_AGO)
+        new = at[first]
         over_w = np.minimum(likely_w[new], inventory.min_cap_w[new]) - self._reading_w[new]
-        for_s = standing.now - self._started_at[new] - ratings.pause_settle_s / 2
+        for_s = standing.now - started_at[first] - ratings.pause_settle_s / 2
         for_s = np.minimum(for_s, self._tried_s)
         np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
-        self._started_at[shown] = LONG_AGO
-        return at
+        return at[light]
 
     def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
         """What is still to come of the raised caps that are seen to rise more slowly than rated."""
@@ -281,7 +316,7 @@ class Changes:
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats
     ) -> Floats:
         """A change can come before the last one has run its course. This sets the cap's anew."""
-        heard, to_w, cap_w = standing.heard[at], standing.cap_w[at], standing.cap_w.copy()
+        heard, to_w = standing.heard[at], standing.cap_w[at]
         from_w = np.where(self._cap_w[at] > 0, self.falling_cap_w(at, heard), to_w)
         # It may have taken a raise that it never reported, and be falling from that.
         unreported = self._rise_cap_w[at] > to_w + 1
@@ -294,21 +329,20 @@ class Changes:
         bitten = draw_w < np.maximum(unbitten_w, to_w * (1 + self._misread))
         lapsed = self._silent[at] & ran[at] & ~unreported & bitten
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
-        cap_w[at] = from_w = np.where(lapsed, lapsed_w, from_w)
+        from_w = np.where(lapsed, lapsed_w, from_w)
         moved = (to_w != self._cap_w[at]) | unreported
         self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self._capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.
-        ran = ran.copy()
-        ran[at] |= standing.running[at] & (from_w > to_w + 1)
-        was_w = draws.level_w(cap_w, ran)[at]
+        ran = ran[at] | (standing.running[at] & (from_w > to_w + 1))
+        was_w = draws[at].level_w(from_w.astype(np.float32), ran)
         # Its meter may be ahead of what has been learned of its job.
-        outgrown = ran[at] & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
+        outgrown = ran & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
         was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.empty[at], self._last_w[at], was_w)
         left = stop_left(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
-        stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran[at]
+        stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran
         return was_w + stopping_w
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
@@ -323,7 +357,9 @@ class Changes:
 
     def _note_ended(self, standing: Standing, at: Ints, level_w: Floats) -> None:
         """An agent finds that its job has ended only when it next looks, half a renewal late."""
-        ended = self._running[at] & (standing.phase[at] >= Phase.DONE)
+        ended = self._running[at] & (standing.phase[at] >= Phase.DONE.value)
+        if not ended.any():
+            return
         at, level_w = at[ended], level_w[ended]
         late_s = standing.now - standing.heard[at] + self._timing.renew_s / 2
         np.add.at(self._overcount_j, self._inventory.hall[at], (self.was_w[at] - level_w) * late_s)

@@ -4,50 +4,37 @@ A look changes nothing that it is given. What it learns is in the `Knowledge` th
 which only the `Observer` keeps.
 """
 
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask, between, select
+from wattlease.control.arrays import NEVER, Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draw_models import DrawModels, ServerConditions, learn_wants
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
-from wattlease.control.servers.profiles import UNREGISTERED, Profiles
+from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import Muster, Standing, found_off
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.stops import StopCurve
-from wattlease.control.units import Units
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
-RELEARN_S = 1.0
-"""Servers report once in this time, so what jobs want is worked out no more often."""
 JUST_RAISED = 0.04
 """A reading is further under its level than this only by a swing, or while a raise lands."""
-ENDLESS_S = 1e6
-"""The lag of a stop that will not come."""
 
 
-class _Wants(NamedTuple):
-    """By server: the bottom and the top of its job's swing, with no cap."""
+class _Means(NamedTuple):
+    """What the last look made of the readings of sliced servers."""
 
-    low_w: Floats
-    high_w: Floats
-
-
-class _Learned(NamedTuple):
-    at: LeaseTime
-    units: Units
-    seen: _Wants
-    most: _Wants
+    slicing: Mask
+    heard: Floats
+    mean_w: Floats
 
 
 class Knowledge(NamedTuple):
@@ -57,8 +44,9 @@ class Knowledge(NamedTuple):
     occupancy: Occupancy
     profiles: Profiles
     paused_by: Floats
-    wants: _Learned | None = None
+    models: DrawModels | None = None
     allocations: tuple[AllocationStamp, FrozenAllocations] | None = None
+    means: _Means | None = None
 
     @classmethod
     def none(cls, allocations: Allocations, since: LeaseTime) -> "Knowledge":
@@ -111,110 +99,60 @@ class Estimator:
         return FrozenAllocations(live, live.ledger.state, unregistered)
 
     def look(self) -> tuple[SiteSnapshot, Knowledge]:
-        now = self._sightings.now
-        self._changes.note_raises(self._sightings.raised_cap_w)
+        changes, readings = self._changes, self._server_table.readings
+        changes.note_raises(self._sightings.raised_cap_w)
         muster = self.muster_type(self._allocations, self._server_table, self._known.paused_by)
-        standing = muster.take(now)
-        measured = standing.current & (self._server_table.readings["want_w"] > 0)
-        _, _, seen, most = wants = self._wants(measured, now)
-        draws = self._draws(standing, seen, most)
-        likely = replace(draws, low_w=seen.low_w, high_w=seen.high_w, stop=self._likely(draws.stop))
-        level_w = draws.level_w(standing.cap_w, standing.running)
-        self._changes.note(standing, draws, level_w, self._server_table.readings["draw_w"])
-        self._changes.date_freezes(standing, draws, self._server_table.readings["stopped_s"])
-        envelope = self._envelope(standing, draws, likely, level_w)
-        likely_w = self._changes.likely_w(standing, self._as_rated(likely), envelope.metered)
-        light = self._changes.light(standing, likely, envelope.metered, likely_w)
-        likely_w[light] = envelope.mean_w[light]
-        # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
-        unread = standing.flagged(leases.BLIND) & (self._server_table.readings["draw_w"] == 0)
-        likely_w = select(unread & (self._allocations.number == 0), draws.rest_w, likely_w)
-        estimate_w = select(envelope.metered, envelope.mean_w, likely_w)
-        snapshot = self._snapshot(envelope, likely, measured, estimate_w)
-        learned = self._changes, self._occupancy, self._profiles
-        for part in (
-            snapshot,
-            envelope,
-            standing,
-            draws,
-            draws.stop,
-            likely,
-            likely.stop,
-            *learned,
-        ):
+        standing = muster.take(self._sightings.now)
+        measured = standing.current & (readings["want_w"] > 0)
+        models = self._models(standing, measured)
+        level_w = models.most.level_w(standing.cap_w, standing.running)
+        changes.note(standing, models.most, level_w, readings["draw_w"])
+        changes.date_freezes(standing, models.most, readings["stopped_s"])
+        envelope = self._envelope(standing, models, level_w)
+        snapshot = self._snapshot(
+            envelope, models.likely, measured, self._guess_w(envelope, models)
+        )
+        learned = changes, self._occupancy, self._profiles
+        for part in (snapshot, envelope, standing, *learned):
             freeze(part)
         allocations = self._stamp, self._allocations
-        return snapshot, Knowledge(*learned, standing.paused_by, wants, allocations)
+        means = _Means(models.most.sliced & ~standing.running, standing.heard, envelope.mean_w)
+        return snapshot, Knowledge(*learned, standing.paused_by, models, allocations, means)
 
-    def _draws(self, standing: Standing, seen: _Wants, most: _Wants) -> Draws:
-        allocations, inventory, off = self._allocations, self._inventory, standing.off
-        has_job, phase = allocations.head >= 0, standing.phase
-        # With no reading, anything may be running there.
-        may_draw = has_job | (self._server_table.readings["draw_w"] == 0)
-        blind = (standing.flagged(leases.BLIND) | standing.overdue) & may_draw & ~off
-        launched = standing.current & (phase > Phase.READY) & (phase < Phase.DONE)
-        at_work = launched | standing.doubted | standing.rising | standing.running
-        dark = (off & self._server_table.switches.dark) | standing.kept_off
-        draw_w = self._server_table.readings["draw_w"]
-        failing = self._changes.failing(standing, seen.low_w, allocations.duty > 0, draw_w)
-        if allocations.maintenance is None:
-            # One that missed the end of maintenance does not cap itself when it is cut off.
-            failing = failing | (self._server_table.spared() & ~off)
-        return Draws(
-            rest_w=select(dark, inventory.off_w, inventory.idle_w),
-            low_w=most.low_w,
-            high_w=most.high_w,
-            capless=failing | blind,
-            blind=blind,
-            empty=off | ~at_work | ~has_job,
-            duty=allocations.duty,
-            phase_s=allocations.phase_s
-            + self._server_table.shifts.shift_s(standing.heard, standing.now),
-            stop=self._stop_curve(standing),
-            settle_s=self._site.ratings.pause_settle_s,
-        )
+    def _models(self, standing: Standing, measured: Mask) -> DrawModels:
+        allocations, table, last = self._allocations, self._server_table, self._known.models
+        if last and last.wants.hold_for(allocations.units, standing.now):
+            wants = last.wants
+        else:
+            wants = learn_wants(self._profiles, allocations, table, measured, standing.now)
+        sliced, draw_w = allocations.duty > 0, table.readings["draw_w"]
+        failing = self._changes.failing(standing, wants.seen.low_w, sliced, draw_w)
+        conditions = ServerConditions.of(standing, failing, allocations, table)
+        if last and last.hold_for(wants, conditions):
+            return last
+        return DrawModels(wants, conditions, allocations)
 
-    def _stop_curve(self, standing: Standing) -> StopCurve:
-        """A server whose clock is in doubt does not begin to slice a gang."""
-        stop, allocations = self._allocations.stop_curve, self._allocations
-        unsliced = standing.flagged(leases.CLOCK_DOUBT) & standing.running
-        if not unsliced.any():
-            return stop
-        unsliced &= allocations.units.servers(allocations.units.size > 1) & (allocations.duty > 0)
-        return stop._replace(
-            lag_s=np.where(unsliced, ENDLESS_S, stop.lag_s),
-            overrun_s=np.where(unsliced, PERIOD_S, stop.overrun_s),
-        )
+    def _guess_w(self, envelope: Envelope, models: DrawModels) -> Floats:
+        """Each server's draw now: its reading, or the model's figure if that tells more."""
+        standing, metered = envelope.standing, envelope.metered
+        if metered.all() and not self._changes.awaits_starts:
+            return envelope.mean_w
+        guess_w, at = envelope.mean_w.copy(), np.flatnonzero(~metered)
+        guess_w[at] = self._changes.likely_w(standing, models.rated, at)
+        light = self._changes.light(standing, models.likely, metered, guess_w)
+        guess_w[light] = envelope.mean_w[light]
+        # Its bounds allow for any load, but a baseline may not count one that nobody has seen.
+        if (blind := standing.flagged(leases.BLIND) & ~metered).any():
+            unread = blind & (self._server_table.readings["draw_w"] == 0)
+            return select(unread & (self._allocations.number == 0), models.most.rest_w, guess_w)
+        return guess_w
 
-    def _likely(self, stop: StopCurve) -> StopCurve:
-        """A freeze that has not been measured backs no promise, yet it most likely works."""
-        if (known := ~self._allocations.stops.unknown).all():
-            return stop
-        return stop._replace(left=stop.left * self._allocations.units.parts.servers(known))
-
-    def _as_rated(self, draws: Draws) -> Draws:
-        """The same goes for unmeasured slices, until a reading shows what they give."""
-        if (known := ~self._allocations.stops.unknown).all():
-            return draws
-        servers = self._allocations.units.parts.servers(known)
-        return replace(draws, stop=StopCurve(*(each * servers for each in draws.stop)))
-
-    def _envelope(
-        self, standing: Standing, draws: Draws, likely: Draws, level_w: Floats
-    ) -> Envelope:
-        changes, timing = self._changes, self._site.timing
+    def _envelope(self, standing: Standing, models: DrawModels, level_w: Floats) -> Envelope:
+        changes, timing, draws = self._changes, self._site.timing, models.most
         verified = changes.verified(standing, draws)
-        metered, mean_w = self._readings(standing, likely, verified)
-        changes.note_readings(standing, mean_w, draws.low_w * ~draws.empty)
-        steady, usual_w = metered & verified, likely.level_w(standing.cap_w, standing.running)
-        if (
-            standing.now
-            < self._server_table.since + self._site.ratings.cap_check_s + timing.renew_s
-        ):
-            # A low reading may be of a server that the last leader had just raised.
-            steady &= mean_w > usual_w * (1 - JUST_RAISED)
-        # Anywhere between what it was seen to draw and what it may, a reading shows no error.
-        self._learn_from(standing, draws, steady, mean_w - between(mean_w, usual_w, level_w))
+        metered, mean_w = self._metered(standing, draws, verified), self._mean_w(standing, models)
+        changes.note_readings(standing, mean_w, draws)
+        self._learn_errors(standing, models, metered & verified, mean_w, level_w)
         return self.envelope_type(
             self._inventory,
             self._server_table,
@@ -230,31 +168,51 @@ class Estimator:
             self._sightings.overhead_w,
         )
 
-    def _readings(self, standing: Standing, draws: Draws, verified: Mask) -> tuple[Mask, Floats]:
-        """The servers whose readings tell their means, and those means."""
-        allocations, readings = self._allocations, self._server_table.readings
+    def _metered(self, standing: Standing, draws: Draws, verified: Mask) -> Mask:
+        """The servers whose readings tell their means."""
+        allocations = self._allocations
         metered = verified | self._changes.trimmed | allocations.unregistered
         metered &= ~standing.unclaimed | standing.running
         metered &= standing.responsive & ~draws.blind & (~allocations.asleep | allocations.waking)
-        mean_w = readings["draw_w"].copy()
-        if (slicing := draws.sliced & ~standing.running).any():
-            # A reading tells a sliced server's mean only with its place in the pattern.
-            metered &= ~slicing | (readings["stopped_s"] >= 0)
-            shown_s = readings["stopped_s"] - self._site.ratings.meter_lag_s
-            mean_w -= draws.above_mean_w(standing.cap_w, shown_s) * slicing
-        return metered, mean_w
+        # A reading tells a sliced server's mean only with its place in the pattern.
+        placed = self._server_table.readings["stopped_s"] >= 0
+        return metered & (~draws.sliced | standing.running | placed)
 
-    def _learn_from(self, standing: Standing, draws: Draws, steady: Mask, seen_w: Floats) -> None:
-        changes = self._changes
-        steady = steady & ~draws.capless & (standing.phase != Phase.SAVING)
+    def _mean_w(self, standing: Standing, models: DrawModels) -> Floats:
+        """Each reading, less its place in any pattern of slices."""
+        readings = self._server_table.readings
+        if not (slicing := models.likely.sliced & ~standing.running).any():
+            return readings["draw_w"]
+        mean_w = readings["draw_w"].copy()
+        if models is self._known.models and (means := self._known.means):
+            same = slicing & means.slicing & (means.heard == standing.heard)
+            mean_w, slicing = select(same, means.mean_w, mean_w), slicing & ~same
+        if len(at := np.flatnonzero(slicing)):
+            shown_s = readings["stopped_s"][at] - self._site.ratings.meter_lag_s
+            mean_w[at] -= models.likely[at].above_mean_w(standing.cap_w[at], shown_s)
+        return mean_w
+
+    def _learn_errors(
+        self, standing: Standing, models: DrawModels, steady: Mask, mean_w: Floats, level_w: Floats
+    ) -> None:
+        """Hold each new reading of a `steady` server against its level, and against its cap."""
+        changes, draws, cap_w, site = self._changes, models.most, standing.cap_w, self._site
+        usual_w = models.likely.level_w(cap_w, standing.running)
+        steady &= ~draws.capless & (standing.phase != Phase.SAVING.value)
+        if standing.now < self._server_table.since + site.ratings.cap_check_s + site.timing.renew_s:
+            # A low reading may be of a server that the last leader had just raised.
+            steady &= mean_w > usual_w * (1 - JUST_RAISED)
         at = changes.unsampled(steady, standing.heard)
         changes.prove_caps(at, self._server_table.readings["draw_w"][at])
-        # Load of no known job counts at its cap, so only a reading at the cap shows an error.
-        at_cap = seen_w[at] > -JUST_RAISED * standing.cap_w[at]
-        at = at[~self._allocations.unregistered[at] | at_cap]
+        # Anywhere between what it was seen to draw and what it may, a reading shows no error.
+        seen_w = (mean_w - between(mean_w, usual_w, level_w))[at]
+        if (stray := self._allocations.unregistered).any():
+            # Load of no known job counts at its cap, so only a reading at the cap shows an error.
+            telling = ~stray[at] | (seen_w > -JUST_RAISED * cap_w[at])
+            at, seen_w = at[telling], seen_w[telling]
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
-        swing_w = draws.swing_w(standing.cap_w, standing.running)[at]
-        changes.learn_errors(at, seen_w[at] - np.sign(seen_w[at]) * swing_w, draws.capless)
+        swing_w = draws.swing_w(cap_w, standing.running)[at]
+        changes.learn_errors(at, seen_w - np.sign(seen_w) * swing_w, draws.capless)
 
     def _snapshot(
         self, envelope: Envelope, likely: Draws, measured: Mask, estimate_w: Floats
@@ -305,31 +263,3 @@ class Estimator:
             unlent_until=scheduler.unlent_until(now, allocations.has_external),
             overcount_j=self._changes.take_overcount_j(),
         )
-
-    def _wants(self, measured: Mask, now: LeaseTime) -> _Learned:
-        """As seen, and at most. A job that draws less than declared may only be reading input."""
-        allocations = self._allocations
-        units, learned = allocations.units, self._known.wants
-        if learned is None or learned.units is not units or now - learned.at > RELEARN_S:
-            seen_w = self._profiles.want_w(allocations, self._server_table.readings, measured)
-            declared_w = self._profiles.declared_w[allocations.workload[units.parts.heads]]
-            # No cap will hold back a job at full speed if it grows, so it counts at the peak.
-            most_w = np.where(units.full_speed[units.of_part], UNREGISTERED.busy_w, declared_w)
-            wants = self._swinging(seen_w), self._swinging(np.maximum(seen_w, most_w))
-            warm = now - self._server_table.since > RELEARN_S
-            learned = _Learned(now if warm else LONG_AGO, units, *wants)
-        return learned
-
-    def _swinging(self, job_want_w: Floats) -> _Wants:
-        """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
-        allocations, inventory, units = self._allocations, self._inventory, self._allocations.units
-        swing = self._profiles.swing[allocations.workload[units.parts.heads]]
-        low_w, high_w = (
-            np.clip(
-                units.parts.spread(job_want_w * share, np.inf),
-                inventory.idle_w + 1,
-                inventory.peak_w,
-            )
-            for share in (1 - swing, 1 + swing)
-        )
-        return _Wants(low_w, high_w)

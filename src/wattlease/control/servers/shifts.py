@@ -19,6 +19,7 @@ class Shifts:
         self._timing = timing
         self._told_s, self._ordered_s, self.former_s = np.zeros((3, servers), np.float32)
         self._told_at, self._ordered_at, self._former_until = np.full((3, servers), LONG_AGO)
+        self._told_any = False
         self._until = LONG_AGO
         """After this there are no former slices, and no order awaits its answer."""
 
@@ -26,6 +27,7 @@ class Shifts:
         """`heard` is the time of the server's newest report."""
         unshare(self, "_told_s", "_told_at")
         self._told_s[server], self._told_at[server] = reply.shift_s, heard
+        self._told_any = True
 
     def order(self, servers: Ints, from_s: Floats, to_s: Floats, both_s: float, now: float) -> None:
         """`both_s` is for how long a job that takes this order runs in both slices."""
@@ -37,6 +39,8 @@ class Shifts:
 
     def shift_s(self, heard: Floats, now: LeaseTime) -> Floats:
         """By server, once the orders already given have landed."""
+        if self._until == LONG_AGO and not self._told_any:
+            return self._ordered_s
         told_s = self._told_s * (self._told_at >= heard)
         if now >= self._until:
             return told_s

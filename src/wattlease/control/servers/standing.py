@@ -29,6 +29,8 @@ class Standing:
     """It was shut down for an event, and nothing says that it is on again."""
     responsive: Mask
     silent: Mask
+    has_job: Mask
+    """The ledger puts a job there, or it is busy with load of no known job."""
     current: Mask
     """It reports the instance that the ledger puts there."""
     running: Mask
@@ -100,12 +102,13 @@ class Muster:
             kept_off=self._kept_off(heard),
             responsive=responsive,
             silent=silent,
+            has_job=has_job,
             current=current,
             running=running,
             pausing=pausing,
             paused_by=paused_by,
             overdue=overdue,
-            doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known)),
+            doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known, has_job)),
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
         )
@@ -118,9 +121,9 @@ class Muster:
         due = select(pausing, np.minimum(self._paused_by, heard + self._allocations.pause_s), NEVER)
         return due, due + self._timing.renew_s < select(responsive, now, heard)
 
-    def _unaccounted(self, known: Mask) -> Mask:
+    def _unaccounted(self, known: Mask, has_job: Mask) -> Mask:
         """The ledger has no job there, which does not show that nothing runs."""
-        stray = (self._server_table.readings["token"] != 0) & (self._allocations.head < 0)
+        stray = (self._server_table.readings["token"] != 0) & ~has_job
         unaccounted: Mask = ~known | self._allocations.dead | stray
         return unaccounted
 
@@ -134,7 +137,8 @@ class Muster:
 
     def _kept_off(self, heard: Floats) -> Mask:
         kept_off, switches = self._allocations.confirmed_off.copy(), self._server_table.switches
-        at = np.flatnonzero(kept_off)
+        if not len(at := np.flatnonzero(kept_off)):
+            return kept_off
         lit_at = np.maximum(switches.on_at[at], heard[at])
         kept_off[at] = lit_at <= np.maximum(switches.off_at[at], self._server_table.since)
         return kept_off

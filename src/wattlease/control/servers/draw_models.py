@@ -1,0 +1,156 @@
+"""What each server would draw under any cap: at most, and most likely.
+
+Little of that changes from one look to the next. So the last look's models are used again while
+they still hold, together with all that they have worked out and remember.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, select
+from wattlease.control.frozen import freeze
+from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.job_columns import FrozenAllocations
+from wattlease.control.servers.profiles import UNREGISTERED, Profiles
+from wattlease.control.servers.standing import Standing
+from wattlease.control.servers.state import ServerTable
+from wattlease.control.servers.stops import StopCurve
+from wattlease.control.units import Units
+from wattlease.model import leases
+from wattlease.model.leases import Phase
+from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import LeaseTime
+
+RELEARN_S = 1.0
+"""Servers report once in this time, so what jobs want is worked out no more often."""
+ENDLESS_S = 1e6
+"""The lag of a stop that will not come."""
+
+
+class _Swing(NamedTuple):
+    """By server: the bottom and the top of its job's swing, with no cap."""
+
+    low_w: Floats
+    high_w: Floats
+
+
+class JobWants(NamedTuple):
+    """As seen, and at most. A job that draws less than declared may only be reading input."""
+
+    at: LeaseTime
+    units: Units
+    seen: _Swing
+    most: _Swing
+
+    def hold_for(self, units: Units, now: LeaseTime) -> bool:
+        return units is self.units and now - self.at <= RELEARN_S
+
+
+def learn_wants(
+    profiles: Profiles,
+    allocations: FrozenAllocations,
+    table: ServerTable,
+    measured: Mask,
+    now: LeaseTime,
+) -> JobWants:
+    """This also teaches `profiles` what each workload usually draws."""
+    units = allocations.units
+    workload = allocations.workload[units.parts.heads]
+    seen_w = profiles.want_w(allocations, table.readings, measured)
+    # No cap will hold back a job at full speed if it grows, so it counts at the peak.
+    full_speed = units.full_speed[units.of_part]
+    most_w = np.where(full_speed, UNREGISTERED.busy_w, profiles.declared_w[workload])
+    swing = profiles.swing[workload]
+    seen, most = (_swinging(x, swing, allocations) for x in (seen_w, np.maximum(seen_w, most_w)))
+    return JobWants(now if now - table.since > RELEARN_S else LONG_AGO, units, seen, most)
+
+
+def _swinging(want_w: Floats, swing: Floats, allocations: FrozenAllocations) -> _Swing:
+    """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
+    inventory, spread = allocations.inventory, allocations.units.parts.spread
+    ends_w = (spread(want_w * share, np.inf) for share in (1 - swing, 1 + swing))
+    return freeze(_Swing(*(between(x, inventory.idle_w + 1, inventory.peak_w) for x in ends_w)))
+
+
+class ServerConditions(NamedTuple):
+    """All that the models take from reports, by server. `Draws` explains the first three."""
+
+    capless: Mask
+    blind: Mask
+    empty: Mask
+    dark: Mask
+    """It is off, and draws nothing but its standby power."""
+    clock_in_doubt: Mask
+    """It runs, and would not begin to slice a gang."""
+    shift_s: Floats
+
+    @classmethod
+    def of(
+        cls, standing: Standing, failing: Mask, allocations: FrozenAllocations, table: ServerTable
+    ) -> "ServerConditions":
+        """`failing` are the servers whose caps have failed."""
+        off, has_job, phase = standing.off, standing.has_job, standing.phase
+        # With no reading, anything may be running there.
+        may_draw = has_job | (table.readings["draw_w"] == 0)
+        blind = (standing.flagged(leases.BLIND) | standing.overdue) & may_draw & ~off
+        launched = standing.current & (phase > Phase.READY.value) & (phase < Phase.DONE.value)
+        at_work = launched | standing.doubted | standing.rising | standing.running
+        if allocations.maintenance is None:
+            # One that missed the end of maintenance does not cap itself when it is cut off.
+            failing = failing | (table.spared() & ~off)
+        return cls(
+            capless=failing | blind,
+            blind=blind,
+            empty=off | ~at_work | ~has_job,
+            dark=(off & table.switches.dark) | standing.kept_off,
+            clock_in_doubt=standing.flagged(leases.CLOCK_DOUBT) & standing.running,
+            shift_s=table.shifts.shift_s(standing.heard, standing.now),
+        )
+
+
+class DrawModels:
+    def __init__(
+        self, wants: JobWants, conditions: ServerConditions, allocations: FrozenAllocations
+    ) -> None:
+        self.wants, self._conditions = wants, conditions
+        inventory, stop = allocations.inventory, _stop_curve(conditions, allocations)
+        self.most = Draws(
+            select(conditions.dark, inventory.off_w, inventory.idle_w),
+            *wants.most,
+            conditions.capless,
+            conditions.blind,
+            conditions.empty,
+            allocations.duty,
+            allocations.phase_s + conditions.shift_s,
+            stop,
+            inventory.site.ratings.pause_settle_s,
+        )
+        """For bounds: no job wants less than it is declared to."""
+        self.likely = replace(self.most, low_w=wants.seen.low_w, high_w=wants.seen.high_w)
+        """For estimates. A freeze that has not been measured backs no promise, yet likely works."""
+        self.rated = self.likely
+        """The same goes for unmeasured slices, on servers that no reading shows yet."""
+        if allocations.stops.unknown.any():
+            known = allocations.units.parts.servers(~allocations.stops.unknown)
+            rated = freeze(StopCurve(*(each * known for each in stop)))
+            self.likely = replace(self.likely, stop=stop._replace(left=rated.left))
+            self.rated = replace(self.likely, stop=rated)
+        for part in (stop, self.most, self.likely, self.rated):
+            freeze(part)
+
+    def hold_for(self, wants: JobWants, conditions: ServerConditions) -> bool:
+        pairs = zip(conditions, self._conditions, strict=True)
+        return wants is self.wants and not any((new != old).any() for new, old in pairs)
+
+
+def _stop_curve(conditions: ServerConditions, allocations: FrozenAllocations) -> StopCurve:
+    stop, units = allocations.stop_curve, allocations.units
+    if not conditions.clock_in_doubt.any():
+        return stop
+    unsliced = conditions.clock_in_doubt & units.servers(units.size > 1) & (allocations.duty > 0)
+    return stop._replace(
+        lag_s=np.where(unsliced, ENDLESS_S, stop.lag_s),
+        overrun_s=np.where(unsliced, PERIOD_S, stop.overrun_s),
+    )
