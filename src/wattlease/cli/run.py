@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli import places
-from wattlease.cli.setup import SiteOption, explaining_errors, load_site
+from wattlease.cli.setup import SiteOption, explaining_errors, load_cluster
 
 if TYPE_CHECKING:
     from wattlease.daemons.controller import ControllerDaemon
@@ -34,12 +34,16 @@ def controller(
     keys_folder: KeysOption = places.KEYS,
     state: StateOption = places.STATE / "controller",
 ) -> None:
-    """Keep the replicated log and serve the API."""
+    """Keep the replicated log and serve the API, for a site or for a fleet."""
     from wattlease.daemons.controller import run_controller
+    from wattlease.daemons.fleet import run_fleet_controller
     from wattlease.devices.factory import open_switches
 
     with explaining_errors():
         site, keys = _identify(site_file, keys_folder, "controller")
+        if not site.servers:
+            run_fleet_controller(site, keys, state, keys_folder)
+            return
         switches = open_switches(site)
         run_controller(site, keys, state, keys_folder, switches=switches, services=[_site_meter])
 
@@ -100,7 +104,7 @@ def _identify(site_file: Path | None, keys_folder: Path, role: "Role") -> "tuple
     if site_file is None:
         own = keys_folder / places.OWN_SITE
         site_file = own if own.exists() else places.SITE
-    site, keys = load_site(site_file), load_node_keys(keys_folder, role)
+    site, keys = load_cluster(site_file), load_node_keys(keys_folder, role)
     if roles(site).get(keys.name) != role:
         raise ValueError(f"{site_file} has no {role} named {keys.name!r}")
     return site, keys

@@ -32,6 +32,14 @@ def explaining_errors() -> Iterator[None]:
         fail(f"cannot use the database in the state folder: {error}", Exit.FAILED)
 
 
+def load_cluster(path: Path) -> "Site":
+    """A site's file or a fleet's. A fleet is a cluster with no servers."""
+    from wattlease.config import fleet_file
+
+    with explaining_errors():
+        return fleet_file.load(path) or load_site(path)
+
+
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
     from wattlease.adapters.openadr import settings as openadr_settings

@@ -114,6 +114,11 @@ class Trust(Protocol):
     def tls(self) -> ssl.SSLContext: ...
 
 
+class Destination(Trust, Protocol):
+    @property
+    def controllers(self) -> tuple[str, ...]: ...
+
+
 class HttpLink:
     def __init__(self, profile: Trust) -> None:
         self._server_name = profile.server_name

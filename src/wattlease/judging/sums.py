@@ -5,6 +5,7 @@ Their verdicts cannot be combined instead: one site may miss while the sum keeps
 
 from collections.abc import Iterable, Sequence
 from datetime import datetime
+from itertools import chain, repeat
 from math import ceil, inf
 
 import numpy as np
@@ -17,20 +18,27 @@ _LOW, _LIKELY, _HIGH = range(3)
 
 
 def summed_points(
-    sites: Iterable[Sequence[SecondsRun]], origin: datetime, since_s: int, until_s: int
+    sites: Iterable[Sequence[SecondsRun]],
+    origin: datetime,
+    since_s: int,
+    until_s: int,
+    peaks_w: Iterable[float] = (),
 ) -> list[Point]:
     """One sample for the judge for each Unix second from `since_s` to just before `until_s`.
 
     Each site's runs are in order. They should reach `UNWATCHED_S` past both ends, where the site
     has any, since a short gap is bridged from the seconds on either side. Any other second that a
-    site lacks has no upper bound, so wait for a silent site before asking for those seconds.
+    site lacks is bounded only by its peak, if that is given, so wait for a silent site first.
     """
     total_w = np.zeros((3, max(until_s - since_s, 0)))
     guessed_w = np.zeros(total_w.shape[1])
-    for runs in sites if since_s < until_s else ():
+    for runs, peak_w in zip(
+        sites if since_s < until_s else (), chain(peaks_w, repeat(inf)), strict=False
+    ):
         site_w = _by_second_w(runs, since_s, until_s)
-        total_w += site_w
         guessed_w += np.where(site_w[_HIGH] == inf, site_w[_LIKELY], 0.0)
+        site_w[_HIGH] = np.where(site_w[_HIGH] == inf, peak_w, site_w[_HIGH])
+        total_w += site_w
     offsets_s = np.arange(since_s, until_s) + SAMPLE_S / 2 - origin.timestamp()
     rows = np.vstack([offsets_s, guessed_w, total_w]).T.tolist()
     return [

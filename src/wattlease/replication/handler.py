@@ -42,6 +42,8 @@ class Tenure(Generic[Change]):
     """How governing has lately failed."""
     checks: Mapping[str, views.SelfCheck]
     calls: Calls[Change]
+    applied_index: Callable[[], int]
+    """Of the last entry that is in `state`."""
 
 
 class CommonHandler(Generic[Change]):

@@ -30,7 +30,7 @@ from wattlease.replication.failures import LEADER_FAILED, LeaderFailures, Remedy
 from wattlease.replication.handler import CommonHandler, Tenure
 from wattlease.replication.host import Health, LogHost
 from wattlease.replication.proposals import Proposals
-from wattlease.replication.router import LeaderTerm, RequestRouter
+from wattlease.replication.router import PATIENCE_S, LeaderTerm, RequestRouter
 
 COMPACT_BYTES = 4 << 20
 UNFIT_DELAY_S = 2.0
@@ -66,6 +66,7 @@ def patience(timing: Timing) -> raft.LeaderWait:
 class LogReplica(ABC, Generic[Change, Lead, Message]):
     node_type = raft.Node
     compact_bytes = COMPACT_BYTES
+    patience_s = PATIENCE_S
     release = THIS
     rules: EntryRules[Change]
 
@@ -101,7 +102,9 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._proposals = Proposals(
             self.node, self._clock, host, self.rules, self.release, lambda: self.state.format
         )
-        self._requests = RequestRouter(self.node, self._clock, host.send, rng.getrandbits(62))
+        self._requests = RequestRouter(
+            self.node, self._clock, host.send, rng.getrandbits(62), self.patience_s
+        )
         self._served: Lane | None = None
         self._served_at = self._idle_at = LONG_AGO
         """When a lane last had a turn, and when no request was last being kept waiting."""
@@ -112,6 +115,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         # A snapshot keeps a disk busy, so no two controllers make theirs at the same entry.
         self._stagger = 1 + sum(peer.name < name for peer in peers) / (2 * len(peers))
         self._announced = "", 0
+        self._applied_index = 0
 
     # The state machine.
 
@@ -407,6 +411,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
 
     def _apply(self, entry: raft.Entry, now: LeaseTime) -> None:
         self._logged_bytes += len(entry.data) + 64
+        self._applied_index = entry.index
         if not entry.data:
             return
         try:
@@ -460,6 +465,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
             lambda: self._failures.fault,
             self.checks,
             Calls(self.state, self._clock, self._append),
+            lambda: self._applied_index,
         )
         self._term, self._stand_in = self.node.term, self._stand_in_for(tenure)
         if cause := self._failures.first:

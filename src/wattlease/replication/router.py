@@ -62,8 +62,14 @@ class _Waiting:
 
 class RequestRouter:
     def __init__(
-        self, node: raft.Node, clock: CalendarClock, send: Callable[[str, object], None], boot: int
+        self,
+        node: raft.Node,
+        clock: CalendarClock,
+        send: Callable[[str, object], None],
+        boot: int,
+        patience_s: float = PATIENCE_S,
     ) -> None:
+        self._patience_s = patience_s
         self._node, self._clock, self._send = node, clock, send
         self._boot = self._number = boot
         self._waiting: dict[int, _Waiting] = {}
@@ -154,7 +160,7 @@ class RequestRouter:
     def _sweep(self, now: LeaseTime) -> None:
         self._sweep_at = now + SWEEP_S
         for number, waiting in list(self._waiting.items()):
-            if now >= waiting.arrived_at + PATIENCE_S:
+            if now >= waiting.arrived_at + self._patience_s:
                 why = "the leader has not answered" if self.route else "there is no leader"
                 problem = Problem("unavailable", f"{why}: is a quorum of controllers up?")
                 self._finish(number, problem)
@@ -165,7 +171,7 @@ class RequestRouter:
 
     def _due(self, waiting: _Waiting) -> LeaseTime:
         if not isinstance(waiting.request, api.SubmitEvent):
-            return waiting.arrived_at + PATIENCE_S
+            return waiting.arrived_at + self._patience_s
         event = waiting.request.event
         start = self._clock.lease_time(event.start) if event.start else waiting.arrived_at
         return start + event.deadline_s

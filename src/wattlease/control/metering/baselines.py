@@ -6,10 +6,10 @@ from wattlease.control.arrays import NEVER
 from wattlease.control.limits import BASELINE_S, Limit
 from wattlease.control.metering.doubts import explained_w, scope_doubts_w
 from wattlease.control.metering.history import History
-from wattlease.control.power.floors import watts
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
+from wattlease.model.spoken import watts
 
 FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""

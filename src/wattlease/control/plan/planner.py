@@ -117,6 +117,19 @@ class Planner:
         prices = self._cap_prices(aims_w, paused)
         return self._plan(prices, prices, paused)
 
+    def draw_by_price(self, count: int) -> list[tuple[float, float]]:
+        """What the site would draw at up to `count` rising log prices, from free to its least."""
+        if not (self._cappable_w > 0).any():
+            return []
+        demand, pause_price = self._demand(WHOLE_SITE), self.pause_price[self._units.of_part]
+        full_price, elasticity, log_least, _ = demand.curves
+        turns = np.array([full_price, full_price - log_least / elasticity, pause_price])
+        turns = turns[np.isfinite(turns) & (demand.cappable_w > 0)]
+        # Half of them lie where many units give way, and half evenly, for the few large units.
+        crowded = np.quantile(turns, np.linspace(0, 1, count // 2))
+        prices = np.union1d(crowded, np.linspace(turns.min() - 0.1, turns.max() + 0.1, count // 2))
+        return [(price, max(demand.draw_w(price, pause_price), 0.0)) for price in prices.tolist()]
+
     def without_slices(self) -> "Planner":
         planner = copy(self)
         planner.pause_price = np.where(self._stopped_speed > 0, NEVER, self.pause_price)

@@ -1,0 +1,154 @@
+"""What a site could give its fleet, and at what cost."""
+
+from itertools import cycle
+from zlib import crc32
+
+import msgspec
+import numpy as np
+
+from wattlease.control.bounds.allowances import Risks
+from wattlease.control.leader import Leader
+from wattlease.control.metering.baselines import baseline_range_w, ended_since_w, too_unsure
+from wattlease.control.plan.planner import Planner
+from wattlease.control.power.admission import Admission
+from wattlease.control.power.floor_cache import most_w
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.records import EventRecord
+from wattlease.ledger.share_views import share_state
+from wattlease.model import api, views
+from wattlease.model.shares import (
+    HOLD_PREFIX,
+    LogPlace,
+    ShareQuote,
+    SiteFacts,
+    SiteOutlook,
+    SiteTerms,
+)
+from wattlease.model.spoken import spoken, watts
+from wattlease.model.timing import LeaseTime
+
+TYPICAL_DEADLINE_S = 10.0
+TYPICAL_HOLD_S = 3600.0
+PADDING_S = 2.0
+"""A fleet widens each window by up to this much, for the difference between calendars."""
+PRICES = 48
+
+
+class Outlooks:
+    """A fleet polls every second, so each poll makes just one floor, or the prices, afresh."""
+
+    def __init__(self, leader: Leader) -> None:
+        self._leader, self._state = leader, leader.ledger.state
+        self._floors: dict[float, ShareQuote] = {}
+        self._terms: SiteTerms | None = None
+        self._turns = cycle([*views.OFFER_DEADLINES_S, None])
+
+    def outlook(
+        self, request: api.GetOutlook, status: views.Status, place: LogPlace, now: LeaseTime
+    ) -> SiteOutlook:
+        leader, state, view = self._leader, self._state, self._leader.view()
+        at = leader.clock.calendar(now)
+        listed = ((name, share_state(state, name, place, at)) for name in state.fleet.shares)
+        shares = {name: share for name, share in listed if share.held or share.withdrawn}
+        digest = 1 + crc32(
+            msgspec.json.encode([(name, it.held, it.withdrawn) for name, it in shares.items()])
+        )
+        baseline_w = status.baseline_mw * 1e6
+        fallen_w = ended_since_w(leader.history, view, WHOLE_SITE, at.timestamp())
+        unsure = too_unsure(
+            view,
+            WHOLE_SITE,
+            baseline_w,
+            baseline_range_w(leader.history, view, WHOLE_SITE, baseline_w),
+        )
+        return SiteOutlook(
+            place=place,
+            calendar_s=at.timestamp(),
+            tied=state.fleet.names is not None and not state.awaits_shares,
+            facts=SiteFacts(baseline_w, fallen_w, most_w(view, WHOLE_SITE), state.history),
+            terms=self._fresher_terms(request.firm, now),
+            power_w=max(status.power_mw, 0.0) * 1e6,
+            estimated_w=max(status.estimated_mw, 0.0) * 1e6,
+            work_share=status.work_share,
+            steady=status.steady,
+            servers=status.servers,
+            jobs=status.jobs,
+            risks=[risk.id for risk in status.risks if risk.id.startswith(HOLD_PREFIX)],
+            own_limit=self._own_limit(now),
+            digest=digest,
+            shares=None if digest == request.digest else shares,
+            sure=not unsure,
+        )
+
+    def quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
+        """It stands for as long as an offer does."""
+        self._leader.events.hold_offer(WHOLE_SITE, self._leader.view(), now)
+        return self._floor(window, now)
+
+    def operators_floor(self, window_s: float) -> ShareQuote:
+        """The lowest limit that the site's own bounds allow for a share of that length."""
+        bounds = self._state.fleet.bounds
+        if bounds.longest_s and window_s > bounds.longest_s + PADDING_S:
+            return self.nothing(
+                f"its operator allows no share longer than {spoken(bounds.longest_s)}"
+            )
+        lowest_w = (bounds.lowest_mw or 0.0) * 1e6
+        return ShareQuote(lowest_w, f"its operator allows no limit under {watts(lowest_w)}")
+
+    def nothing(self, why: str) -> ShareQuote:
+        return ShareQuote(most_w(self._leader.view(), WHOLE_SITE), why)
+
+    def _floor(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
+        """An offer is a drop. Counted from the peak, it gives a floor even above today's load."""
+        leader, view, at = self._leader, self._leader.view(), self._leader.clock.calendar(now)
+        peak_w = most_w(view, WHOLE_SITE)
+        event = EventRecord(window, window.start or at, peak_w, "", target_w=0.0, asked_at=at)
+        limits = leader.commitments.parts(event)
+        if not limits or limits[0].due <= now:
+            return self.nothing("the deadline has passed")
+        drop_w, limited_by = Admission(leader.schedules.for_offer(view), limits[0]).offer()
+        firm, allowed = (
+            ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by),
+            self.operators_floor(window.hold_s),
+        )
+        return max(firm, allowed, key=lambda quote: quote.floor_w)
+
+    def _fresher_terms(self, firm: bool, now: LeaseTime) -> SiteTerms:
+        view, turn = self._leader.view(), next(self._turns) if self._terms else TYPICAL_DEADLINE_S
+        hold_s = min(self._state.fleet.bounds.longest_s or TYPICAL_HOLD_S, TYPICAL_HOLD_S)
+        for deadline_s in views.OFFER_DEADLINES_S:
+            if firm or deadline_s == turn:
+                window = api.EventRequest("", deadline_s, hold_s, limit_mw=1.0)
+                self._floors[deadline_s] = (self.quote if firm else self._floor)(window, now)
+        if self._terms is None or turn is None:
+            planner = Planner(view, view.now + TYPICAL_DEADLINE_S, [WHOLE_SITE])
+            safe_s = view.inventory.site.timing.self_cap_s(view.ratings)
+            lead_s, work = self._leader.commitments.lead_s, float(view.units.value.sum())
+            self._terms = SiteTerms(
+                [], planner.draw_by_price(PRICES), _safe_w(view), safe_s, lead_s, work
+            )
+        return msgspec.structs.replace(self._terms, floors=sorted(self._floors.items()))
+
+    def _own_limit(self, now: LeaseTime) -> tuple[float, float] | None:
+        begun = self._leader.commitments.begun(now)
+        own = (it for it in begun if it.scope == WHOLE_SITE and not it.id.startswith(HOLD_PREFIX))
+        return min(
+            ((max(it.target_w, 0.0), self._leader.clock.seconds(it.end)) for it in own),
+            default=None,
+        )
+
+
+def _safe_w(view: SiteSnapshot) -> float:
+    """With every lease lapsed. Any server may have been given a job before that happens."""
+    inventory, ratings = view.inventory, view.ratings
+    uncapped = view.draws.capless | view.allocations.full_speed | inventory.shadow
+    capped_w = np.where(uncapped, inventory.peak_w, inventory.safe_cap_w)
+    # An agent that caps itself has the time for one retry.
+    failing = Risks.of(
+        inventory.peak_w - capped_w, ratings.cap_stuck_share + ratings.cap_fail_rate**2
+    )
+    saved_w = inventory.total(inventory.peak_w - capped_w, WHOLE_SITE)
+    return most_w(view, WHOLE_SITE) - max(
+        saved_w - failing.promised_margin_w(inventory.within(WHOLE_SITE)), 0.0
+    )

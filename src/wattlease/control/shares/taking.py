@@ -1,0 +1,210 @@
+"""Taking a fleet's shares. Each hold passes the site's own gate, as any other event does."""
+
+from collections.abc import Callable
+from datetime import datetime, timedelta
+from functools import partial
+
+from msgspec.structs import replace
+
+from wattlease.control.leader import Leader
+from wattlease.control.shares.outlook import Outlooks
+from wattlease.ledger import entries
+from wattlease.ledger.records import EventRecord
+from wattlease.ledger.share_views import (
+    accepted_holds,
+    live_holds,
+    share_seconds,
+    share_state,
+    tie_view,
+)
+from wattlease.ledger.shares import FleetBounded, FleetTied, ShareSet, ShareWithdrawn
+from wattlease.model import api, views
+from wattlease.model.api import ProblemError, Reply
+from wattlease.model.shares import HOLD_PREFIX, MAX_LIVE_HOLDS, LogPlace, ShareQuote
+from wattlease.model.timing import LeaseTime
+from wattlease.replication.calls import BUSY
+from wattlease.replication.handler import Reaction, Tenure, encode
+
+MAX_SHARES = 5000
+"""That the site remembers at one time."""
+ROUNDING_W = 1e-3
+
+
+class ShareDesk:
+    def __init__(
+        self,
+        leader: Leader,
+        tenure: Tenure[entries.Change],
+        status: Callable[[LeaseTime], views.Status],
+    ) -> None:
+        self._leader, self._tenure, self._status = leader, tenure, status
+        self._state, self._clock = leader.ledger.state, leader.clock
+        self._outlooks = Outlooks(leader)
+
+    @property
+    def _place(self) -> LogPlace:
+        return self._state.history, self._tenure.applied_index()
+
+    def step(
+        self, request: api.ShareRequest | api.TieRequest, actor: str, now: LeaseTime
+    ) -> Reaction[entries.Change]:
+        """For any request but `SetShare`."""
+        change: entries.Change | None = None
+        match request:
+            case api.GetOutlook():
+                return None, lambda: self._outlooks.outlook(
+                    request, self._status(now), self._place, now
+                )
+            case api.QuoteShare():
+                return None, lambda: self._outlooks.quote(replace(request.window, hall=None), now)
+            case api.GetShareSeconds():
+                return None, lambda: share_seconds(self._state, request.id, request.since_s)
+            case api.TieSite():
+                if request.history != self._state.history:
+                    raise ProblemError("conflict", "the site has been restored since")
+                change = FleetTied(request) if self._state.fleet.takes(request) else None
+            case api.BoundFleet():
+                change = FleetBounded(request)
+            case api.WithdrawShare():
+                change = self._withdraw(request.id, actor, now)
+        return change, lambda: tie_view(self._state, self._clock.calendar(now))
+
+    def set_share(self, request: api.SetShare, actor: str, reply: Reply, now: LeaseTime) -> None:
+        """Log the version and judge a new hold side by side, and answer once both are done."""
+        self._check(request)
+        tie, refused, steps = self._state.fleet, dict[str, ShareQuote](), ["version", "hold"]
+
+        def done(step: str, _: object = None) -> None:
+            steps.remove(step)
+            if not steps:
+                self._release(
+                    request.id, actor, now, partial(self._answer, request, refused, reply, now)
+                )
+
+        share, is_newer = tie.shares.get(request.id), tie.is_newer(request.id, request.version)
+        if is_newer:
+            ends = max(map(_end, request.holds), default=None)
+            logged = ShareSet(
+                request.id, request.version, [hold.id for hold in request.holds], ends
+            )
+            if not self._tenure.append(logged, actor, partial(done, "version")):
+                reply(BUSY)
+                return
+        else:
+            done("version")
+        current = is_newer or (share is not None and share.version == request.version)
+        if not (current and self._judge_one(request, actor, refused, partial(done, "hold"), now)):
+            done("hold")
+
+    def _check(self, request: api.SetShare) -> None:
+        share = self._state.fleet.shares.get(request.id)
+        if share is None and len(self._state.fleet.shares) >= MAX_SHARES and request.holds:
+            raise ProblemError("over_limit", f"the site remembers {MAX_SHARES} shares already")
+        for hold in request.holds:
+            if not (hold.id.startswith(HOLD_PREFIX) and hold.limit_mw and hold.start) or hold.hall:
+                raise ProblemError(
+                    "invalid",
+                    f"a hold is a limit on the site, with a start and an id like {HOLD_PREFIX}a",
+                )
+            known = self._state.events.get(hold.id)
+            if known and (known.request != hold or share is None or hold.id not in share.holds):
+                raise ProblemError("conflict", f"event {hold.id!r} is not this hold")
+
+    def _judge_one(
+        self,
+        request: api.SetShare,
+        actor: str,
+        refused: dict[str, ShareQuote],
+        decided: Callable[..., None],
+        now: LeaseTime,
+    ) -> bool:
+        """Begin on the newest hold that is undecided, if any. The fleet asks again for others."""
+        for hold in reversed(request.holds):
+            if hold.id in self._state.events:
+                continue
+            if objection := self._objection(request.id, hold):
+                refused[hold.id] = objection
+            elif self._state.awaits_shares and hold.id in request.promised:
+                return self._take_back(hold, actor, decided, now)
+            else:
+                try:
+                    self._leader.submit(hold, actor, self._leader.outbox.deferred(decided), now)
+                    return True
+                except ProblemError as error:
+                    if error.problem.code == "unavailable":
+                        return False
+                    refused[hold.id] = self._outlooks.nothing(error.problem.message)
+        return False
+
+    def _objection(self, name: str, hold: api.EventRequest) -> ShareQuote | None:
+        """What the site's operator has ruled out."""
+        share = self._state.fleet.shares.get(name)
+        if self._state.fleet.names is None or (share and share.withdrawn_by):
+            return self._outlooks.nothing("its operator has withdrawn it")
+        if (
+            sum(it.startswith(HOLD_PREFIX) for it in self._leader.ledger.open_events)
+            >= MAX_LIVE_HOLDS
+        ):
+            return self._outlooks.nothing(f"it has {MAX_LIVE_HOLDS} holds already")
+        # A share is as long as all its holds together, or a row of them would get round the bound.
+        opened = (
+            it.due
+            for it in accepted_holds(self._state, share)
+            if it.cancelled_at is None or it.due < it.end
+        )
+        begun_s = (
+            (_end(hold) - due).total_seconds() for due in opened if hold.start and due <= hold.start
+        )
+        floor = self._outlooks.operators_floor(max([hold.hold_s, *begun_s]))
+        return floor if hold.target_w(0.0) < floor.floor_w - ROUNDING_W else None
+
+    def _take_back(
+        self, hold: api.EventRequest, actor: str, decided: Callable[[], None], now: LeaseTime
+    ) -> bool:
+        """The lost history had promised it, so it is kept even if its deadline has passed."""
+        at, baseline_w = self._clock.calendar(now), self._status(now).baseline_mw * 1e6
+        event = EventRecord(
+            hold, hold.start or at, baseline_w, actor, hold.target_w(0.0), fallen_w=0.0, asked_at=at
+        )
+        return self._tenure.append(entries.EventAnswered(event), actor, decided)
+
+    def _release(self, name: str, actor: str, now: LeaseTime, then: Callable[[], None]) -> None:
+        """Cancel the holds that the *logged* version does not want, whichever version has asked."""
+        share = self._state.fleet.shares.get(name)
+        live = (
+            hold.request.id for hold in live_holds(self._state, share, self._clock.calendar(now))
+        )
+        unwanted = [hold for hold in live if share and hold not in share.wanted]
+        for hold in unwanted[:-1]:
+            self._tenure.append(entries.EventCancelled(hold), actor, lambda: None)
+        if not (
+            unwanted and self._tenure.append(entries.EventCancelled(unwanted[-1]), actor, then)
+        ):
+            then()
+
+    def _answer(
+        self, request: api.SetShare, refused: dict[str, ShareQuote], reply: Reply, now: LeaseTime
+    ) -> None:
+        for hold in request.holds:
+            if (event := self._state.events.get(hold.id)) and event.target_w is None:
+                refused[hold.id] = self._outlooks.quote(hold, max(now, self._leader.view().now))
+        state = share_state(self._state, request.id, self._place, self._clock.calendar(now))
+        reply(encode(replace(state, refused=refused)))
+
+    def _withdraw(self, name: str | None, actor: str, now: LeaseTime) -> ShareWithdrawn:
+        shares = self._state.fleet.shares
+        if name is not None and name not in shares:
+            raise ProblemError("not_found", f"this site has no share of an event {name!r}")
+        for share in shares.values() if name is None else [shares[name]]:
+            for hold in live_holds(self._state, share, self._clock.calendar(now)):
+                if not self._tenure.append(
+                    entries.EventCancelled(hold.request.id), actor, lambda: None
+                ):
+                    raise ProblemError(BUSY.code, BUSY.message)
+        return ShareWithdrawn(name)
+
+
+def _end(hold: api.EventRequest) -> datetime:
+    if hold.start is None:
+        raise ValueError(f"the hold {hold.id!r} has no start")
+    return hold.start + timedelta(seconds=hold.deadline_s + hold.hold_s)

@@ -1,0 +1,111 @@
+"""A fleet controller's connections to its sites' APIs."""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Coroutine, Mapping
+from dataclasses import dataclass
+
+from wattlease.api.errors import ApiError
+from wattlease.client.asynchronous import AsyncClient
+from wattlease.client.link import HttpLink, Trust
+from wattlease.model.api import JoinSite, Outcome, Problem, ShareRequest
+from wattlease.security.profile import CURVE
+from wattlease.system import addresses
+from wattlease.system.service import start_task
+
+CALL_S = 4.0
+WARM_EVERY_S = 5.0
+"""Followers keep their connections open too, since a handshake would cost two round trips."""
+
+OpenSiteLink = Callable[[str, Trust], HttpLink]
+
+
+def open_site_link(site: str, trust: Trust) -> HttpLink:
+    return HttpLink(trust)
+
+
+@dataclass(frozen=True, repr=False)
+class SiteProfile:
+    """A client's profile that is kept in the fleet's log, and not in files."""
+
+    joined: JoinSite
+
+    @property
+    def controllers(self) -> tuple[str, ...]:
+        return self.joined.controllers
+
+    @property
+    def server_name(self) -> str | None:
+        return self.joined.server_name
+
+    def secret(self) -> str:
+        return self.joined.token
+
+    def tls(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        try:
+            context.load_verify_locations(cadata=self.joined.authority)
+        except (OSError, TypeError, ValueError) as error:
+            raise ValueError("authority must be the text of the site's ca.pem") from error
+        context.set_ecdh_curve(CURVE)
+        return context
+
+    def check(self) -> None:
+        self.tls()
+        for address in self.controllers:
+            addresses.split(address)
+
+
+class _SiteLine:
+    """Shares have connections of their own, which no poll can be using when an event comes."""
+
+    def __init__(self, joined: JoinSite, open_link: OpenSiteLink) -> None:
+        self.joined, profile = joined, SiteProfile(joined)
+        self.polls, self.shares = (
+            AsyncClient(profile, timeout_s=CALL_S, link=open_link(joined.name, profile))
+            for _ in range(2)
+        )
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.start(self._keep_warm())
+
+    def start(self, work: Coroutine[None, None, None]) -> None:
+        self._tasks.add(task := start_task(work))
+        task.add_done_callback(self._tasks.discard)
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def _keep_warm(self) -> None:
+        async with self.polls, self.shares:
+            await asyncio.gather(self.polls.warm(), self.shares.warm(), self.shares.warm())
+            while True:
+                await asyncio.sleep(WARM_EVERY_S)
+                await self.shares.warm()
+
+
+class SiteClients:
+    def __init__(self, open_link: OpenSiteLink, answered: Callable[[int, Outcome], None]) -> None:
+        self._open_link, self._answered = open_link, answered
+        self._lines: dict[str, _SiteLine] = {}
+
+    def follow(self, sites: Mapping[str, JoinSite]) -> None:
+        for name in [name for name, line in self._lines.items() if line.joined != sites.get(name)]:
+            self._lines.pop(name).close()
+        for name in sites.keys() - self._lines.keys():
+            self._lines[name] = _SiteLine(sites[name], self._open_link)
+
+    def is_open(self, joined: JoinSite) -> bool:
+        return joined.name in self._lines and self._lines[joined.name].joined == joined
+
+    def ask(self, number: int, request: ShareRequest, urgent: bool) -> None:
+        line = self._lines[request.site]
+        line.start(self._call(line.shares if urgent else line.polls, number, request))
+
+    async def _call(self, client: AsyncClient, number: int, request: ShareRequest) -> None:
+        try:
+            outcome: Outcome = await client.call(request)
+        except ApiError as error:
+            passing = error.code in ("unavailable", "rate_limited")
+            outcome = Problem("unavailable" if passing else "invalid", error.message)
+        self._answered(number, outcome)

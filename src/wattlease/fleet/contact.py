@@ -1,0 +1,179 @@
+"""What the fleet's leader has heard from one site in this term."""
+
+from collections import deque
+from dataclasses import dataclass
+
+from wattlease.fleet.split import Bid
+from wattlease.fleet.state import ShareHold, SiteRecord
+from wattlease.model.shares import (
+    LogPlace,
+    ShareQuote,
+    ShareState,
+    SiteFacts,
+    SiteOutlook,
+    SiteTerms,
+)
+from wattlease.model.timing import LONG_AGO, LeaseTime
+
+REACH_S = 3.0
+"""A site that is silent for longer is out of reach. That allows for a poll and a failover."""
+MOST_SKEW_S = 0.5
+"""Sites' readings are added second by second, so their calendars must agree to within this."""
+SKEW_SAMPLES = 8
+QUOTE_STANDS_S = 2.5
+NEARLY_S = 0.5
+"""A floor is tried for a deadline that is up to this much shorter. The site decides."""
+ENDING_S = 2.0
+"""A site may stop listing a hold this long before it ends by the fleet's calendar."""
+KEPT_REFUSALS = 2000
+
+
+@dataclass(frozen=True)
+class ShareWindow:
+    """When a split is to apply, in Unix times."""
+
+    start_s: float
+    due_s: float
+    end_s: float
+
+
+class SiteContact:
+    def __init__(self, record: SiteRecord, now: LeaseTime) -> None:
+        self.record, self.name = record, record.credentials.name
+        self.outlook: SiteOutlook | None = None
+        self.heard_at, self._since = LONG_AGO, now
+        self.error: str | None = None
+        """With which it turned the last poll away."""
+        self.shares: dict[str, ShareState] = {}
+        self.refused: dict[str, ShareQuote] = {}
+        """By hold."""
+        self.digest = 0
+        """Of the site's last list of shares, for as long as `shares` is exactly that list."""
+        self._listed_at: LogPlace | None = None
+        self._newest: LogPlace = 0, 0
+        self._facts: SiteFacts | None = None
+        self._ahead_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
+        self._quote: tuple[LeaseTime, float, ShareQuote] | None = None
+
+    @property
+    def facts(self) -> SiteFacts | None:
+        return self._facts or self.record.facts
+
+    @property
+    def terms(self) -> SiteTerms:
+        if self.outlook is None:
+            raise RuntimeError(f"{self.name} has not been heard")
+        return self.outlook.terms
+
+    @property
+    def tied(self) -> bool:
+        outlook = self.outlook
+        return outlook is not None and outlook.tied and outlook.place[0] == self._newest[0]
+
+    @property
+    def ahead_s(self) -> tuple[float, float]:
+        """The least and the most by which its calendar is ahead of the fleet's."""
+        return max(low for low, _ in self._ahead_s), min(high for _, high in self._ahead_s)
+
+    @property
+    def fault(self) -> str | None:
+        if self.error or self.outlook is None:
+            return self.error
+        if (skew_s := max(self.ahead_s[0], -self.ahead_s[1])) > MOST_SKEW_S:
+            return f"its clock is {skew_s:.1f} s from the fleet's"
+        return None
+
+    def in_reach(self, now: LeaseTime) -> bool:
+        return now - self.heard_at < REACH_S
+
+    def is_awaited(self, now: LeaseTime) -> bool:
+        """It has not yet had the time to answer this leader."""
+        return self.outlook is None and not self.error and now - self._since < REACH_S
+
+    def takes_shares(self, now: LeaseTime) -> bool:
+        return self.in_reach(now) and self.tied and self.fault is None
+
+    def hear_outlook(self, outlook: SiteOutlook, sent_s: float, received_s: float) -> bool:
+        """False if a newer one has overtaken it."""
+        if not self._is_current(outlook.place) or (
+            self.outlook and outlook.place < self.outlook.place
+        ):
+            return False
+        self.outlook, self.error = outlook, None
+        self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
+        new, known = outlook.facts, self.facts
+        if known and not outlook.sure:
+            new = SiteFacts(known.baseline_w, known.fallen_w, new.peak_w, new.history)
+        self._facts = new
+        if outlook.shares is not None:
+            newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}
+            self.shares, self._listed_at = outlook.shares | newer, outlook.place
+            self.digest = 0 if newer else outlook.digest
+        return True
+
+    def hear_share(self, event: str, share: ShareState) -> None:
+        if not self._is_current(share.place):
+            return
+        self.refused |= share.refused
+        while len(self.refused) > KEPT_REFUSALS:
+            del self.refused[next(iter(self.refused))]
+        known_at = self.shares[event].place if event in self.shares else self._listed_at
+        if known_at is None or share.place >= known_at:
+            self.shares[event], self.digest = share, 0
+
+    def hear_quote(self, quote: ShareQuote, left_s: float, now: LeaseTime) -> None:
+        """It is kept for a moment, since a refusal's offer is often taken at once."""
+        self._quote = now, left_s, quote
+
+    def holds(self, event: str, hold: ShareHold) -> bool:
+        return event in self.shares and hold.id in self.shares[event].held
+
+    def lacks(self, event: str, hold: ShareHold, calendar_s: float) -> bool:
+        """Whether the site has shown that it does not have a hold which is still to run."""
+        listed = self._listed_at is not None and calendar_s < hold.end_s - ENDING_S
+        return listed and not self.holds(event, hold)
+
+    def has_lost(self, event: str, hold: ShareHold, calendar_s: float) -> bool:
+        """For a hold in the fleet's log. A restored site, which is not tied, takes it back."""
+        return self.tied and self.lacks(event, hold, calendar_s)
+
+    def safe_w(self, event: str, hold: ShareHold) -> float:
+        """As in `ShareHold`. Once a site has shed, no loss of controllers can raise its power."""
+        outlook = self.outlook
+        reached = outlook and outlook.calendar_s > hold.due_s and outlook.power_w <= hold.limit_w
+        confirmed = self.holds(event, hold) and self.shares[event].held[hold.id]
+        return 0.0 if reached or confirmed else hold.safe_w
+
+    def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
+        if self._quote:
+            quoted_at, quoted_s, quote = self._quote
+            if now - quoted_at < QUOTE_STANDS_S and abs(quoted_s - left_s) < NEARLY_S:
+                return quote
+        floors = self.terms.floors
+        in_time = [quote for deadline_s, quote in floors if deadline_s <= left_s + NEARLY_S]
+        return in_time[-1] if in_time else floors[0][1]
+
+    def start_s(self, window: ShareWindow) -> float:
+        """A site that dies just before it would shed must still be safe by the deadline."""
+        return min(window.start_s, window.due_s - self.terms.safe_s - NEARLY_S)
+
+    def bid(self, window: ShareWindow, floor_w: float, peak_w: float, calendar_s: float) -> Bid:
+        terms = self.terms
+        urgent = window.due_s - calendar_s < terms.lead_s - NEARLY_S
+        confirms = urgent and self.start_s(window) <= calendar_s + NEARLY_S
+        prices = terms.prices
+        if self.outlook and (own := self.outlook.own_limit) and own[1] >= window.end_s:
+            prices = [(price, min(draw_w, own[0])) for price, draw_w in prices]
+        return Bid(min(floor_w, peak_w), peak_w, 0.0 if confirms else terms.safe_w, prices)
+
+    def _is_current(self, place: LogPlace) -> bool:
+        """False for an answer from before a restore. The first from after one voids all we knew."""
+        if place[0] > self._newest[0]:
+            self.shares, self.refused, self._listed_at, self.digest = {}, {}, None, 0
+        self._newest = max(self._newest, place)
+        return place[0] == self._newest[0]
+
+    def _note_calendar(self, least_s: float, most_s: float) -> None:
+        if self._ahead_s and (least_s > self.ahead_s[1] or most_s < self.ahead_s[0]):
+            self._ahead_s.clear()  # One of the two calendars has stepped.
+        self._ahead_s.append((least_s, most_s))

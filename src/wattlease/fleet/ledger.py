@@ -1,0 +1,99 @@
+"""Applying a fleet's log. Every controller gets the same result from the same entries."""
+
+from msgspec.structs import replace
+
+from wattlease.fleet import entries
+from wattlease.fleet.entries import FleetChange, FleetRecord
+from wattlease.fleet.state import FleetState, SiteRecord
+from wattlease.ledger.entries import EventAmended, EventWatched
+from wattlease.ledger.event_book import EventBook
+from wattlease.model.views import AuditLine
+from wattlease.replication.audit import THE_CLUSTER, AuditRecord, Stamp
+from wattlease.replication.entries import CommonChange, apply_common, decides_call
+
+
+class FleetLedger:
+    def __init__(self, state: FleetState) -> None:
+        self.state = state
+        self._audit_record = AuditRecord(state.audit)
+        self.events = EventBook(state.events, self._audit)
+
+    @property
+    def members(self) -> list[str]:
+        """The sites that a new event is for."""
+        return [name for name, site in self.state.sites.items() if site.state == "member"]
+
+    def apply(self, record: FleetRecord) -> FleetChange:
+        state, change = self.state, record.change
+        state.format = max(state.format, record.format)
+        if not decides_call(state, change, record.call, record.at):
+            pass
+        elif isinstance(change, CommonChange):
+            apply_common(state, change, record, self._audit)
+        elif isinstance(change, entries.SiteChange):
+            self._change_site(change, record)
+        elif isinstance(change, entries.SplitAgreed):
+            self._agree(change, record)
+        elif isinstance(change, entries.HoldLost):
+            self._lose(change, record)
+        else:
+            self.events.apply(change, record)
+            if isinstance(change, EventWatched) and change.closed:
+                self._forget_old_splits()
+        return change
+
+    def _audit(self, record: Stamp, action: str, subject: str) -> None:
+        if record.actor:
+            line = AuditLine(record.at, record.actor, action, subject)
+            self._audit_record.add(line, record.format)
+
+    def _agree(self, agreed: entries.SplitAgreed, record: FleetRecord) -> None:
+        if agreed.terms:
+            self.events.apply(agreed.terms, record)
+        event = self.events.open.get(agreed.id)
+        if event is None or event.cancelled_at:
+            return
+        if not isinstance(agreed.terms, EventAmended) or event.revision == agreed.terms.revision:
+            self.state.splits[agreed.id] = agreed.split
+
+    def _lose(self, lost: entries.HoldLost, record: FleetRecord) -> None:
+        split = self.state.splits.get(lost.id, {})
+        if stake := split.get(lost.site):
+            kept = tuple(hold for hold in stake.holds if hold.id != lost.hold)
+            split[lost.site] = replace(stake, holds=kept)
+            own = replace(record, actor=THE_CLUSTER)
+            self._audit(own, "share lost", f"{lost.id} at {lost.site}")
+
+    def _forget_old_splits(self) -> None:
+        traced = {event.request.id for event in self.events.traced()}
+        self.state.splits = {name: it for name, it in self.state.splits.items() if name in traced}
+
+    def _change_site(self, change: entries.SiteChange, record: FleetRecord) -> None:
+        sites = self.state.sites
+        match change:
+            case entries.SiteJoined(credentials=credentials):
+                site = sites.setdefault(credentials.name, SiteRecord(credentials))
+                site.credentials = credentials
+                if site.state == "leaving":
+                    site.state = "joining"
+                self._audit(record, "site joined", credentials.name)
+            case entries.SiteTied(site=name) if name in sites and sites[name].state == "joining":
+                sites[name].state = "member"
+            case entries.SiteLeaving(site=name) if name in sites:
+                sites[name].state = "leaving"
+                self._audit(record, "site leaving", name)
+            case entries.SiteLeft(site=name) if name in sites:
+                # The leader's own entry may land just after the site has been joined again.
+                if record.actor != THE_CLUSTER or sites[name].state == "leaving":
+                    self._remove(name, record)
+            case entries.SitesHeard():
+                for name in change.facts.keys() & sites.keys():
+                    sites[name].facts = change.facts[name]
+
+    def _remove(self, site: str, record: FleetRecord) -> None:
+        del self.state.sites[site]
+        for name in self.events.open:
+            split = self.state.splits[name]
+            if site in split:
+                split[site] = replace(split[site], holds=(), held_from_s=None)
+        self._audit(record, "site left", site)

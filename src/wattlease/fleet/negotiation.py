@@ -1,0 +1,302 @@
+"""Getting sites to log holds that meet one target in one window.
+
+Accepting an event, amending it, giving cover back and moving shares are all this one exchange:
+
+1. Split the target by what the sites last said, and ask each for its hold.
+2. Agree as soon as the holds that sites have *logged* meet the target. Hints count for nothing.
+3. If a site refuses or is slow, split again without it.
+4. If no split fits, ask the sites for fresh floors. If none fits those, give up.
+"""
+
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from wattlease.fleet.contact import ShareWindow, SiteContact
+from wattlease.fleet.shares import ShareKeeper, as_sent
+from wattlease.fleet.sites import Sites
+from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
+from wattlease.fleet.state import ShareHold, Split
+from wattlease.model import api
+from wattlease.model.shares import ShareQuote
+from wattlease.model.timing import LeaseTime
+
+SILENT_S = 1.2
+"""A site that says nothing for this long is left out. One that lives answers a poll sooner."""
+SLOW_S = 5.0
+"""So is one that answers polls, but not what it was asked."""
+LONGEST_S = 8.0
+"""The answer comes before a client's usual 10 s are over."""
+ASK_AGAIN_S = 0.5
+MOST_SPLITS = 6
+CLOSE_ENOUGH = 0.003
+"""A site keeps a hold that is within this share under the limit that it would now be given."""
+NAMED_SITES = 5
+
+Choice = dict[str, ShareHold | None]
+"""By site: the hold on which the promise rests, or None if the site counts at its peak."""
+
+
+@dataclass(frozen=True)
+class Impasse:
+    least_w: float | None
+    """The lowest target that could be met, if there is still time for any."""
+    why: str
+
+
+class ShareTalks:
+    def __init__(
+        self,
+        event: str,
+        stakes: Split,
+        window: ShareWindow,
+        target_w: float,
+        sites: Sites,
+        keeper: ShareKeeper,
+        now: LeaseTime,
+    ) -> None:
+        self.event, self.stakes, self.window, self.target_w = event, dict(stakes), window, target_w
+        self._sites, self._keeper, self._clock = sites, keeper, sites.clock
+        self._began_at = self._asked_again_at = now
+        self._left_s = window.due_s - self._clock.seconds(now)
+        self._tried: list[tuple[Choice, bool]] = []
+        """Each split that has been asked for, and whether it has cover."""
+        self._asked: dict[str, list[ShareHold]] = {}
+        self._asked_at: dict[str, LeaseTime] = {}
+        self._quotes: dict[str, ShareQuote | None] | None = None
+        """By site, once they have been asked for. None for one that is still to come."""
+
+    def advance(self, now: LeaseTime) -> Choice | Impasse | None:
+        """Call it after every answer, and as time passes. None means that it goes on."""
+        if (late_s := self._clock.seconds(now) - self.window.due_s) >= 0:
+            passed = f"the deadline passed {late_s:.1f} s ago"
+            return Impasse(None, "too few sites answered in time" if self._asked_at else passed)
+        for asked, has_cover in self._tried:
+            if (choice := self._agreed(asked, has_cover, now)) is not None:
+                return choice
+        self._ask_again(now)
+        in_time = now < self._began_at + LONGEST_S
+        if in_time and any(self._is_awaited(site, now) for site in self._asked_at):
+            return None
+        if in_time and (self._try_a_split(now) or self._ask_for_quotes(now)):
+            return self.advance(now)
+        if in_time and any(self._may_yet_help(contact, now) for contact in self._contacts()):
+            return None
+        return self.impasse(now)
+
+    def impasse(self, now: LeaseTime) -> Impasse:
+        """How far the sites could go, by what is known of them now."""
+        bids = self.bids(now)
+        return Impasse(least_w(bids), self._limited_by(bids, now))
+
+    def bids(self, now: LeaseTime) -> list[Bid]:
+        return [self._bid(site, now) for site in self.stakes]
+
+    def standing(self, now: LeaseTime) -> Choice:
+        """The best that is held so far."""
+        return {site: self._best(site, now) for site in self.stakes}
+
+    def levels(self, choice: Choice) -> list[tuple[float, float]]:
+        """Each site's limit and safe level."""
+        return [
+            (hold.limit_w, hold.safe_w) if hold else (self._peak_w(site), 0.0)
+            for site, hold in choice.items()
+        ]
+
+    def meets(self, choice: Choice, needs_cover: bool, now: LeaseTime) -> bool:
+        """A site that is silent and counts at its peak is the one loss that the budget allows."""
+        levels = self.levels(choice)
+        if needs_cover or not self._budget_is_spent(choice, now):
+            return covered_w(levels) <= self.target_w
+        return sum(limit_w for limit_w, _ in levels) <= self.target_w
+
+    def _budget_is_spent(self, choice: Choice, now: LeaseTime) -> bool:
+        return any(
+            choice[contact.name] is None
+            and (not contact.in_reach(now) or self._owes_answer(contact.name))
+            for contact in self._contacts()
+        )
+
+    def _contacts(self) -> list[SiteContact]:
+        """A site that was forced out of the fleet has none."""
+        return [self._sites.contacts[site] for site in self.stakes if site in self._sites.contacts]
+
+    def _peak_w(self, site: str) -> float:
+        contact = self._sites.contacts.get(site)
+        return ((contact and contact.facts) or self.stakes[site]).peak_w
+
+    def _held(self, site: str, now: LeaseTime) -> list[ShareHold]:
+        """The holds that the site has logged for the whole window, and that no leader may release.
+
+        A deposed leader releases what *its* log does not need. So beside the holds made here, only
+        one that the log has needed all along, and will need to the window's end, can be relied on.
+        """
+        if (contact := self._sites.contacts.get(site)) is None:
+            return []
+        holds = [hold for hold in self._asked.get(site, ()) if contact.holds(self.event, hold)]
+        old, logged = self.stakes[site].lasting, self._sites.ledger.events.open.get(self.event)
+        if old and logged and not contact.has_lost(self.event, old, self._clock.seconds(now)):
+            end_s = min(old.end_s, logged.end.timestamp())
+            if old.due_s <= self.window.due_s and end_s >= self.window.end_s:
+                holds.append(old)
+        return [replace(hold, safe_w=contact.safe_w(self.event, hold)) for hold in holds]
+
+    def _best(self, site: str, now: LeaseTime) -> ShareHold | None:
+        return min(self._held(site, now), key=lambda hold: hold.limit_w, default=None)
+
+    def _is_open(self, site: str, hold: ShareHold) -> bool:
+        """Whether it has been asked for here, and not yet answered."""
+        contact = self._sites.contacts.get(site)
+        if contact is None or all(hold.id != own.id for own in self._asked.get(site, ())):
+            return False
+        return not contact.holds(self.event, hold) and hold.id not in contact.refused
+
+    def _owes_quote(self, site: str) -> bool:
+        return self._quotes is not None and self._quotes.get(site, ...) is None
+
+    def _owes_answer(self, site: str) -> bool:
+        newest = self._asked.get(site, [])[-1:]
+        return self._owes_quote(site) or any(self._is_open(site, hold) for hold in newest)
+
+    def _is_awaited(self, site: str, now: LeaseTime) -> bool:
+        """A short deadline must leave time for another split."""
+        if site not in self._sites.contacts or not self._owes_answer(site):
+            return False
+        asked_at, heard_at = self._asked_at[site], self._sites.contacts[site].heard_at
+        silent = now - max(asked_at, heard_at) > SILENT_S
+        return not silent and now - asked_at < min(SLOW_S, self._left_s / 2)
+
+    def _may_yet_help(self, contact: SiteContact, now: LeaseTime) -> bool:
+        return contact.is_awaited(now) or (
+            self._owes_answer(contact.name) and contact.in_reach(now)
+        )
+
+    def _agreed(self, asked: Choice, has_cover: bool, now: LeaseTime) -> Choice | None:
+        if any(
+            hold and self._is_open(site, hold) and self._is_awaited(site, now)
+            for site, hold in asked.items()
+        ):
+            return None
+        choice: Choice = {}
+        for site, hold in asked.items():
+            granted = (it for it in self._held(site, now) if hold and it.id == hold.id)
+            choice[site] = next(granted, None) or self._best(site, now)
+        return choice if self.meets(choice, has_cover, now) else None
+
+    def _floor(self, contact: SiteContact, now: LeaseTime) -> ShareQuote:
+        """The best that is known: a refusal, or else a quote, or else a hint."""
+        quote = (self._quotes or {}).get(contact.name) or contact.hinted_floor(self._left_s, now)
+        for hold in self._asked.get(contact.name, ()):
+            if refusal := contact.refused.get(hold.id):
+                quote = replace(
+                    refusal, floor_w=max(refusal.floor_w, hold.limit_w * (1 + CLOSE_ENOUGH))
+                )
+        return quote
+
+    def _bid(self, site: str, now: LeaseTime) -> Bid:
+        contact, best, peak_w = (
+            self._sites.contacts.get(site),
+            self._best(site, now),
+            self._peak_w(site),
+        )
+        fixed = Bid(best.limit_w, best.limit_w, best.safe_w) if best else Bid(peak_w, peak_w)
+        if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
+            return fixed
+        if self.event in contact.shares and contact.shares[self.event].withdrawn:
+            return fixed
+        asked, floor_w = self._asked.get(site, ()), self._floor(contact, now).floor_w
+        has_refused = any(hold.id in contact.refused for hold in asked)
+        if floor_w >= fixed.floor_w and (has_refused or best is None):
+            return fixed
+        bid = contact.bid(
+            self.window, min(floor_w, fixed.floor_w), peak_w, self._clock.seconds(now)
+        )
+        # It was expected to shed before it answered, and has not.
+        unconfirmed_w = (
+            contact.safe_w(self.event, it) for it in asked if contact.holds(self.event, it)
+        )
+        return bid._replace(safe_w=max([bid.safe_w, *unconfirmed_w]))
+
+    def _try_a_split(self, now: LeaseTime) -> bool:
+        if len(self._tried) >= MOST_SPLITS:
+            return False
+        bids = self.bids(now)
+        has_cover = least_w(bids) < self.target_w or not self._budget_is_spent(
+            self.standing(now), now
+        )
+        counted = bids if has_cover else [bid._replace(safe_w=0.0) for bid in bids]
+        if (limits_w := SiteMarket(counted).cheapest(self.target_w)) is None:
+            return False
+        each = zip(self.stakes, bids, limits_w, strict=True)
+        self._tried.append(
+            (
+                {site: self._hold_for(site, bid, limit_w, now) for site, bid, limit_w in each},
+                has_cover,
+            )
+        )
+        return True
+
+    def _hold_for(self, site: str, bid: Bid, limit_w: float, now: LeaseTime) -> ShareHold | None:
+        if bid.floor_w == bid.top_w:
+            return self._best(site, now)
+        for hold in self._held(site, now):
+            fits = limit_w * (1 - CLOSE_ENOUGH) <= hold.limit_w <= limit_w
+            if (
+                fits
+                and hold.end_s == self.window.end_s
+                and hold.safe_w <= max(bid.safe_w, hold.limit_w)
+            ):
+                return hold
+        hold = self._keeper.ask(self.event, self._sites.contacts[site], limit_w, self.window, now)
+        self._asked.setdefault(site, []).append(hold)
+        self._asked_at[site] = now
+        return hold
+
+    def _ask_for_quotes(self, now: LeaseTime) -> bool:
+        if self._quotes is not None:
+            return False
+        able = [
+            it for it in self._contacts() if it.takes_shares(now) and not self._owes_answer(it.name)
+        ]
+        self._quotes = {contact.name: None for contact in able}
+        for contact in able:
+            self._asked_at[contact.name] = now
+            self._ask_for_quote(contact, now)
+        return True
+
+    def _ask_for_quote(self, contact: SiteContact, now: LeaseTime) -> None:
+        window = as_sent("quote", contact, 0.0, self.window, self._clock.seconds(now))
+        request = api.QuoteShare(self._sites.fleet, contact.name, window)
+        self._sites.ask(request, ShareQuote, partial(self._quoted, contact), now)
+
+    def _quoted(self, contact: SiteContact, quote: ShareQuote, now: LeaseTime) -> None:
+        contact.hear_quote(quote, self._left_s, now)
+        self._quotes = (self._quotes or {}) | {contact.name: quote}
+
+    def _ask_again(self, now: LeaseTime) -> None:
+        if now < self._asked_again_at + ASK_AGAIN_S:
+            return
+        self._asked_again_at = now
+        for contact in self._contacts():
+            if self._owes_quote(contact.name) and contact.outlook:
+                self._ask_for_quote(contact, now)
+            elif self._owes_answer(contact.name):
+                self._keeper.send(self.event, contact, now)
+
+    def _limited_by(self, bids: list[Bid], now: LeaseTime) -> str:
+        by_site = dict(zip(self.stakes, bids, strict=True))
+        causes = []
+        if at_peak := [site for site, bid in by_site.items() if bid.floor_w >= self._peak_w(site)]:
+            more = f" and {len(at_peak) - NAMED_SITES} more" if len(at_peak) > NAMED_SITES else ""
+            named = ", ".join(at_peak[:NAMED_SITES])
+            causes.append(
+                f"sites that are silent or take no share count at their peak: {named}{more}"
+            )
+        exposed = max(by_site, key=lambda site: by_site[site].safe_w - by_site[site].floor_w)
+        if by_site[exposed].safe_w > by_site[exposed].floor_w:
+            causes.append(f"the others cover for {exposed} losing its controllers")
+        able = [it for it in self._contacts() if it.takes_shares(now)]
+        if largest := max(able, key=lambda it: self._peak_w(it.name), default=None):
+            causes.append(f"at {largest.name}, {self._floor(largest, now).limited_by}")
+        return "; ".join(causes)

@@ -1,0 +1,127 @@
+"""A fleet's baseline, its standing offer, and previews of an event."""
+
+from collections.abc import Callable
+from functools import partial
+
+from wattlease.fleet.contact import ShareWindow
+from wattlease.fleet.deals import Deals
+from wattlease.fleet.negotiation import SILENT_S, Impasse, ShareTalks
+from wattlease.fleet.sites import Sites
+from wattlease.fleet.split import SiteMarket
+from wattlease.fleet.state import Split, Stake
+from wattlease.ledger.answering import check_baseline, check_times
+from wattlease.ledger.records import EventRecord
+from wattlease.model import api, views
+from wattlease.model.api import ProblemError, Reply
+from wattlease.model.timing import LeaseTime
+from wattlease.replication.handler import encode
+
+OFFER_SLACK = 0.002
+"""Of the baseline, which moves a little between an offer and the request that takes it."""
+MOST_UNDER_WAY = 100
+
+
+def window_of(event: EventRecord) -> ShareWindow:
+    return ShareWindow(event.start.timestamp(), event.due.timestamp(), event.end.timestamp())
+
+
+def feasible_w(event: EventRecord, impasse: Impasse) -> float:
+    """The drop that is on offer."""
+    if impasse.least_w is None:
+        return 0.0
+    return max(
+        event.baseline_w * (1 - OFFER_SLACK) - (event.fallen_w or 0.0) - impasse.least_w, 0.0
+    )
+
+
+class FleetOffers:
+    def __init__(self, sites: Sites, deals: Deals) -> None:
+        self._sites, self._deals, self._clock = sites, deals, sites.clock
+        self._waiting: list[tuple[Callable[[LeaseTime], object | None], Reply]] = []
+        """Each makes its answer, or None while it waits for sites."""
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._waiting)
+
+    def draft(
+        self, request: api.EventRequest, actor: str, now: LeaseTime
+    ) -> tuple[EventRecord, Split]:
+        """The event that a request asks for, and the sites that it is for."""
+        if request.hall is not None:
+            raise ProblemError("invalid", "a fleet has no halls: ask the site that has that one")
+        contacts, calendar = self._sites.contacts, self._clock.calendar(now)
+        facts = {site: it for site in self._sites.ledger.members if (it := contacts[site].facts)}
+        if not facts:
+            raise ProblemError("conflict", "no site has joined this fleet yet")
+        baseline_w = (request.baseline_mw or 0) * 1e6 or sum(it.baseline_w for it in facts.values())
+        event = EventRecord(
+            request, request.start or calendar, baseline_w, actor, asked_at=calendar
+        )
+        event.target_w = request.target_w(baseline_w)
+        event.fallen_w = 0.0 if request.baseline_mw else sum(it.fallen_w for it in facts.values())
+        check_baseline(baseline_w, sum(it.peak_w for it in facts.values()), "fleet")
+        check_times(event, calendar, now - self._sites.since)
+        return event, {site: Stake(it.baseline_w, it.peak_w) for site, it in facts.items()}
+
+    def offer(self, request: api.GetOffer, reply: Reply, now: LeaseTime) -> None:
+        hinted = self._standing(request.hall, now)
+        if request.indicative:
+            reply(encode(hinted))
+            return
+        asked = [contact for contact in self._sites.contacts.values() if contact.takes_shares(now)]
+        awaited = {contact.name for contact in asked}
+
+        def answer(at: LeaseTime) -> views.Offer | None:
+            return None if awaited and at < now + SILENT_S else self._standing(None, at)
+
+        self._wait(answer, reply)
+        for contact in asked:
+            self._sites.poll(contact, now, partial(awaited.discard, contact.name))
+
+    def preview(self, request: api.EventRequest, reply: Reply, now: LeaseTime) -> None:
+        event, stakes = self.draft(request, "", now)
+        # No split meets a target under zero, so the sites are only asked for quotes.
+        talks = self._deals.talks("", stakes, window_of(event), -1.0, now)
+        self._wait(partial(self._previewed, event, talks), reply)
+        self.advance(now)
+
+    def advance(self, now: LeaseTime) -> None:
+        waiting, self._waiting = self._waiting, []
+        for make, reply in waiting:
+            try:
+                view = make(now)
+            except ProblemError as error:
+                reply(error.problem)
+                continue
+            if view is None:
+                self._waiting.append((make, reply))
+            else:
+                reply(encode(view))
+
+    def _wait(self, make: Callable[[LeaseTime], object | None], reply: Reply) -> None:
+        if len(self._waiting) >= MOST_UNDER_WAY:
+            raise ProblemError("unavailable", f"{MOST_UNDER_WAY} offers are already being made")
+        self._waiting.append((make, reply))
+
+    def _standing(self, hall: str | None, now: LeaseTime) -> views.Offer:
+        offer = views.Offer(None, 0.0, [])
+        for deadline_s in views.OFFER_DEADLINES_S:
+            request = api.EventRequest("", deadline_s, offer.hold_s, drop_mw=1.0, hall=hall)
+            event, stakes = self.draft(request, "", now)
+            impasse = self._deals.talks("", stakes, window_of(event), 0.0, now).impasse(now)
+            offer.baseline_mw = event.baseline_w / 1e6
+            offer.firm.append(views.Firm(deadline_s, feasible_w(event, impasse) / 1e6, impasse.why))
+        return offer
+
+    def _previewed(
+        self, event: EventRecord, talks: ShareTalks, now: LeaseTime
+    ) -> views.Preview | None:
+        if not isinstance(impasse := talks.advance(now), Impasse):
+            return None
+        market = SiteMarket(talks.bids(now))
+        limits_w = None if impasse.least_w is None else market.cheapest(event.owed_w)
+        work = sum(it.terms.work for it in self._sites.contacts.values() if it.outlook)
+        lost = min(market.cost(limits_w) / work, 1.0) if limits_w and work else 0.0
+        megawatts = event.baseline_w / 1e6, event.owed_w / 1e6, feasible_w(event, impasse) / 1e6
+        return views.Preview(limits_w is not None, *megawatts, impasse.why, 0, 0, 0, 0, lost)

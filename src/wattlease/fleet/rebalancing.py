@@ -1,0 +1,155 @@
+"""Splitting a live event again: to mend it, to give cover back, or to lose less work."""
+
+from dataclasses import dataclass
+from functools import partial
+
+from wattlease.fleet.contact import ShareWindow
+from wattlease.fleet.deals import Deal, Deals, agreed_split
+from wattlease.fleet.entries import SplitAgreed
+from wattlease.fleet.negotiation import Choice, Impasse, ShareTalks
+from wattlease.fleet.sites import Sites
+from wattlease.fleet.split import SiteMarket, covered_w, least_w
+from wattlease.ledger.records import EventRecord
+from wattlease.model.timing import LONG_AGO, LeaseTime
+from wattlease.replication.host import LogHost
+
+RELAX_S = 3.0
+"""A split that only eases takes over this soon."""
+MOVE_S = 10.0
+"""One that asks more of some site leaves it this long to shed. The others relax only then."""
+WORTH_S = 5.0
+"""No split is made for less of a window than this."""
+WORTH_SHARE = 0.05
+"""Of the work that an event costs: a smaller saving moves no share."""
+WORTH_WORK = 0.001
+"""Nor does a saving of under this share of all the fleet's work."""
+SPARE_SHARE = 0.02
+"""Of the drop: more than this is given back as soon as it is not needed."""
+SHEDDING_S = 20.0
+"""So long before a window opens, sites are shedding for it, and are left alone."""
+PRICES_HOLD_S = 900.0
+"""Today's prices say nothing of a window that is further off."""
+FIRST_REST_S, LONGEST_REST_S = 2.0, 120.0
+"""Each new split doubles the rest before the next, until something about the event changes."""
+LOOK_S = 0.5
+LOOKS_A_TICK = 2
+
+
+@dataclass
+class _Pace:
+    situation: object = None
+    looked_at: LeaseTime = LONG_AGO
+    split_at: LeaseTime = LONG_AGO
+    rest_s: float = FIRST_REST_S
+
+
+class Rebalancer:
+    def __init__(self, sites: Sites, deals: Deals, host: LogHost) -> None:
+        self._sites, self._ledger, self._clock = sites, sites.ledger, sites.clock
+        self._deals, self._host = deals, host
+        self._paces: dict[str, _Pace] = {}
+        self.short: set[str] = set()
+        """The live events whose holds no longer meet their targets."""
+
+    def tick(self, now: LeaseTime) -> None:
+        calendar = self._clock.calendar(now)
+        live = {name: it for name, it in self._ledger.events.open.items() if calendar < it.end}
+        self._paces = paces = {name: self._paces.get(name) or _Pace() for name in live}
+        self.short &= live.keys()
+        if any(contact.is_awaited(now) for contact in self._sites.contacts.values()):
+            return
+        due = [
+            name
+            for name in live
+            if now >= paces[name].looked_at + LOOK_S and name not in self._deals.under_way
+        ]
+        due.sort(key=lambda name: (calendar < live[name].due, paces[name].looked_at))
+        for name in due[:LOOKS_A_TICK]:
+            paces[name].looked_at = now
+            self._look(live[name], paces[name], now)
+
+    def _look(self, event: EventRecord, pace: _Pace, now: LeaseTime) -> None:
+        name, talks = event.request.id, self._talks(event, MOVE_S, now)
+        standing = talks.standing(now)
+        is_short = not talks.meets(standing, False, now)
+        (self.short.add if is_short else self.short.discard)(name)
+        able = [site for site, it in self._sites.contacts.items() if it.takes_shares(now)]
+        needs_cover = any(hold.safe_w for hold in standing.values() if hold)
+        if (situation := (event.revision, is_short, needs_cover, able)) != pace.situation:
+            pace.situation, pace.rest_s = situation, FIRST_REST_S
+        if now < pace.split_at + pace.rest_s or talks.window.due_s >= talks.window.end_s:
+            return
+        found = (
+            self._mending(talks, standing, now)
+            if is_short
+            else self._bettering(event, talks, standing, able, now)
+        )
+        if found:
+            pace.split_at, pace.rest_s = now, min(2 * pace.rest_s, LONGEST_REST_S)
+            self._host.log("splitting again", id=name, why=found[0])
+            self._deals.begin(name, Deal(partial(self._decide, event, found[1])), now)
+
+    def _talks(self, event: EventRecord, within_s: float, now: LeaseTime) -> ShareTalks:
+        """For the rest of the window, from when the newest split applies or `within_s` from now."""
+        name, calendar_s = event.request.id, self._clock.seconds(now)
+        stakes, end_s = self._ledger.state.splits[name], event.end.timestamp()
+        times_s = [hold.due_s for stake in stakes.values() if (hold := stake.lasting)]
+        times_s += [at.timestamp() for at in (event.due, *(step.until for step in event.steps))]
+        start_s = event.start.timestamp()
+        window = ShareWindow(start_s, min(max(calendar_s + within_s, *times_s), end_s), end_s)
+        return self._deals.talks(name, stakes, window, event.owed_w, now)
+
+    def _mending(
+        self, talks: ShareTalks, standing: Choice, now: LeaseTime
+    ) -> tuple[str, ShareTalks] | None:
+        """If the target is out of reach, the sites give all that they can."""
+        if (lowest_w := least_w(talks.bids(now)) * (1 + WORTH_WORK)) > talks.target_w:
+            if lowest_w > covered_w(talks.levels(standing)) * (1 - SPARE_SHARE):
+                return None
+            talks.target_w = lowest_w
+        return "its holds do not meet its target", talks
+
+    def _bettering(
+        self,
+        event: EventRecord,
+        talks: ShareTalks,
+        standing: Choice,
+        able: list[str],
+        now: LeaseTime,
+    ) -> tuple[str, ShareTalks] | None:
+        calendar_s, window = self._clock.seconds(now), talks.window
+        opens_in_s = event.due.timestamp() - calendar_s
+        holds = [hold for stake in talks.stakes.values() for hold in stake.holds]
+        handing_over = any((hold.until_s or 0.0) > calendar_s for hold in holds)
+        if handing_over or 0 < opens_in_s < SHEDDING_S or window.end_s - window.due_s < WORTH_S:
+            return None
+        if any(
+            hold and hold.end_s > window.end_s and site in able for site, hold in standing.items()
+        ):
+            return "it has been shortened", self._talks(event, RELAX_S, now)
+        levels, market = talks.levels(standing), SiteMarket(talks.bids(now))
+        if (limits_w := market.cheapest(talks.target_w)) is None:
+            return None
+        cost = market.cost([limit_w for limit_w, _ in levels])
+        work = sum(self._sites.contacts[site].terms.work for site in able)
+        saving, spare_w = cost - market.cost(limits_w), talks.target_w - covered_w(levels)
+        if saving <= WORTH_WORK * work:
+            return None
+        if spare_w > SPARE_SHARE * abs(event.baseline_w - talks.target_w):
+            return "it holds more than it needs", self._talks(event, RELAX_S, now)
+        is_back = any(standing.get(site, ...) is None for site in able)
+        if saving > WORTH_SHARE * cost and (opens_in_s < PRICES_HOLD_S or is_back):
+            return "another split loses less work", talks
+        return None
+
+    def _decide(
+        self, event: EventRecord, talks: ShareTalks, now: LeaseTime
+    ) -> SplitAgreed | Impasse | None:
+        if event.cancelled_at:
+            return Impasse(None, "it was cancelled")
+        outcome = talks.advance(now)
+        if outcome is None or isinstance(outcome, Impasse):
+            return outcome
+        return SplitAgreed(
+            talks.event, agreed_split(event, talks, outcome, self._clock.seconds(now))
+        )

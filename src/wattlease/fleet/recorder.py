@@ -1,0 +1,221 @@
+"""One trace and one verdict for each event, from the sum of its sites' seconds."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from functools import partial
+from math import ceil, floor
+
+import numpy as np
+from msgspec.structs import replace
+
+from wattlease.fleet.deals import Deals
+from wattlease.fleet.entries import FleetAppend
+from wattlease.fleet.sites import Sites
+from wattlease.fleet.state import Split, Stake
+from wattlease.judging.judge import Judge
+from wattlease.judging.sums import summed_points
+from wattlease.ledger.entries import EventWatched
+from wattlease.ledger.records import EventRecord, Point
+from wattlease.model import api, views
+from wattlease.model.seconds import SAMPLE_S, UNWATCHED_S, EventSeconds, SecondsRun
+from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
+
+ASK_EVERY_S = 2.0
+TRACES_A_TICK = 2
+BEFORE_S = 10
+"""A trace begins this long before its event starts, as each site's does."""
+LONGEST_LEAD_S = 600
+AFTER_S = 3
+"""By this long after a window, the last sample that speaks of it is complete."""
+PATIENCE_S = 86_400.0
+"""A verdict waits this long past the window for a silent site, which then counts at its peak."""
+SECONDS_AN_ENTRY = 300
+RUNS_AHEAD = 2 * SECONDS_AN_ENTRY
+"""No more are fetched from one site while the sum waits for another."""
+KEPT_SAMPLES = 900
+MARGIN_S = ceil(UNWATCHED_S) + 1
+"""A short gap is bridged from the seconds on either side, so those are kept too."""
+
+
+@dataclass
+class _SiteSeconds:
+    next_s: int
+    runs: list[SecondsRun] = field(default_factory=list)
+    complete_at_s: float = 0.0
+    """When it last said that none would follow. A hold that is made later starts them again."""
+
+    def hear(self, asked_s: float, page: EventSeconds, _: LeaseTime) -> None:
+        self.runs += [run for run in page.runs if run.first_s + run.count > self.next_s]
+        self.next_s = max(self.next_s, page.next_s)
+        self.complete_at_s = asked_s if page.complete else 0.0
+
+    @property
+    def settled_s(self) -> float:
+        """Up to here no later answer changes anything. The end of a short gap would bridge it."""
+        bounded = (run for run in reversed(self.runs) if run.high_w is not None)
+        bounded_s = next((run.first_s + run.count for run in bounded), 0)
+        known_s = bounded_s if self.next_s - bounded_s <= UNWATCHED_S else self.next_s
+        return max(known_s, self.complete_at_s)
+
+
+@dataclass
+class _Summing:
+    next_s: int
+    """The first second that is not yet in the log."""
+    sites: dict[str, _SiteSeconds]
+    asked_at: LeaseTime = LONG_AGO
+    logging: bool = False
+
+
+class FleetRecorder:
+    def __init__(self, sites: Sites, deals: Deals, append: FleetAppend) -> None:
+        self._sites, self._ledger, self._clock = sites, sites.ledger, sites.clock
+        self._deals, self._append = deals, append
+        self._summings: dict[str, _Summing] = {}
+        self.recent: deque[views.Sample] = deque(maxlen=KEPT_SAMPLES)
+        """One a second, from the sites' outlooks. No verdict rests on these."""
+        self._sampled_at = LONG_AGO
+
+    def sample(self, now: LeaseTime) -> views.Sample:
+        """A site that is out of reach counts as it was last heard, and as estimated."""
+        power_w = estimated_w = work = done = 0.0
+        for contact in self._sites.contacts.values():
+            outlook, facts = contact.outlook, contact.facts
+            site_w = outlook.power_w if outlook else facts.baseline_w if facts else 0.0
+            power_w += site_w
+            estimated_w += outlook.estimated_w if outlook and contact.in_reach(now) else site_w
+            if outlook:
+                work, done = (
+                    work + outlook.terms.work,
+                    done + outlook.terms.work * outlook.work_share,
+                )
+        return views.Sample(
+            self._clock.calendar(now),
+            power_w / 1e6,
+            estimated_w / 1e6,
+            done / work if work else 1.0,
+        )
+
+    def tick(self, now: LeaseTime) -> None:
+        if floor(now) > self._sampled_at:
+            self._sampled_at = floor(now)
+            self.recent.append(self.sample(now))
+        calendar_s, events = self._clock.seconds(now), self._ledger.events.open
+        begun = [
+            name for name, it in events.items() if it.cancelled_at or _first_s(it) < calendar_s
+        ]
+        self._summings = summings = {
+            name: self._summings.get(name) or self._begin(events[name]) for name in begun
+        }
+        due = [
+            name
+            for name, it in summings.items()
+            if now >= it.asked_at + ASK_EVERY_S and not it.logging
+        ]
+        for name in sorted(due, key=lambda name: summings[name].asked_at)[:TRACES_A_TICK]:
+            # An entry that landed behind an amendment would judge the window by its old terms.
+            if not self._deals.is_logging(name):
+                self._log(events[name], summings[name], calendar_s)
+                self._ask(name, summings[name], now)
+
+    def _begin(self, event: EventRecord) -> _Summing:
+        next_s = _first_s(event)
+        if event.points:
+            next_s = max(next_s, floor(event.origin.timestamp() + event.points[-1].offset_s) + 1)
+        split = self._ledger.state.splits[event.request.id]
+        return _Summing(next_s, {site: _SiteSeconds(next_s - MARGIN_S) for site in split})
+
+    def _ask(self, name: str, summing: _Summing, now: LeaseTime) -> None:
+        summing.asked_at = now
+        for site, seconds in summing.sites.items():
+            if site in self._sites.contacts and len(seconds.runs) < RUNS_AHEAD:
+                request = api.GetShareSeconds(self._sites.fleet, site, name, seconds.next_s)
+                self._sites.ask(
+                    request, EventSeconds, partial(seconds.hear, self._clock.seconds(now)), now
+                )
+
+    def _log(self, event: EventRecord, summing: _Summing, calendar_s: float) -> None:
+        split = self._ledger.state.splits[event.request.id]
+        until_s, closed = _reach(event, split, summing, calendar_s)
+        if until_s > summing.next_s + SECONDS_AN_ENTRY:
+            until_s, closed = summing.next_s + SECONDS_AN_ENTRY, False
+        if until_s <= summing.next_s and not closed:
+            return
+        points = self._points(event, split, summing, until_s)
+        watched = EventWatched(
+            event.request.id,
+            points,
+            {},
+            SAMPLE_S / 2,
+            site_meter=False,
+            closed=closed,
+            origin=event.origin,
+            judgement=Judge(event).weigh(points, last=closed),
+            traces=len(self._summings),
+        )
+
+        def applied() -> None:
+            summing.logging, summing.next_s = False, max(until_s, summing.next_s)
+            for seconds in summing.sites.values():
+                old = sum(run.first_s + run.count < until_s - MARGIN_S for run in seconds.runs[:-1])
+                del seconds.runs[:old]
+
+        summing.logging = self._append(watched, "", applied)
+
+    def _points(
+        self, event: EventRecord, split: Split, summing: _Summing, until_s: int
+    ) -> list[Point]:
+        runs = [
+            summing.sites[site].runs or [self._guess(site, stake, until_s)]
+            for site, stake in split.items()
+        ]
+        peaks_w = [self._peak_w(site, stake) for site, stake in split.items()]
+        points = summed_points(runs, event.origin, summing.next_s, until_s, peaks_w)
+        offsets_s = [event.offset_s(sample.at) for sample in self.recent]
+        shares = np.interp(
+            [it.offset_s for it in points], offsets_s, [it.work_share for it in self.recent]
+        )
+        return [
+            replace(point, work_share=float(share))
+            for point, share in zip(points, shares, strict=True)
+        ]
+
+    def _peak_w(self, site: str, stake: Stake) -> float:
+        contact = self._sites.contacts.get(site)
+        return max(stake.peak_w, contact.facts.peak_w if contact and contact.facts else 0.0)
+
+    def _guess(self, site: str, stake: Stake, at_s: int) -> SecondsRun:
+        """For a site that has sent no seconds. It bounds nothing."""
+        contact = self._sites.contacts.get(site)
+        likely_w = contact.outlook.power_w if contact and contact.outlook else stake.baseline_w
+        return SecondsRun(at_s, 1, 0.0, likely_w, None)
+
+
+def _first_s(event: EventRecord) -> int:
+    return floor(max(event.start.timestamp(), event.due.timestamp() - LONGEST_LEAD_S)) - BEFORE_S
+
+
+def _reach(
+    event: EventRecord, split: Split, summing: _Summing, calendar_s: float
+) -> tuple[int, bool]:
+    """The second before which the sum is known, and whether the trace ends there."""
+    if event.end <= event.due:
+        return summing.next_s, True
+    over_s = ceil(event.end.timestamp()) + AFTER_S
+    if calendar_s > over_s + PATIENCE_S:
+        return over_s, True
+    holders = [
+        (summing.sites[site], it.held_from_s) for site, it in split.items() if it.held_from_s
+    ]
+    if calendar_s > over_s and all(seconds.complete_at_s > over_s for seconds, _ in holders):
+        return max([over_s, *(seconds.next_s for seconds, _ in holders)]), True
+    settled_s = min(
+        (max(seconds.settled_s, _unheld_until_s(event, from_s)) for seconds, from_s in holders),
+        default=NEVER,
+    )
+    return floor(min(settled_s, calendar_s - AFTER_S)), False
+
+
+def _unheld_until_s(event: EventRecord, held_from_s: float) -> float:
+    """A site that got its first hold in the open window counted at its peak until then."""
+    return held_from_s - AFTER_S if held_from_s > event.due.timestamp() else 0.0

@@ -1,0 +1,58 @@
+"""A site's shares as its operator and its fleet see them, from the ledger alone."""
+
+from collections.abc import Iterator
+from datetime import datetime
+
+from wattlease.ledger.records import EventRecord, State
+from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
+from wattlease.ledger.shares import ShareRecord
+from wattlease.model.fleet_views import HeldShare, TieView
+from wattlease.model.seconds import EventSeconds, SecondsRun
+from wattlease.model.shares import LogPlace, ShareState
+
+
+def accepted_holds(state: State, share: ShareRecord | None) -> Iterator[EventRecord]:
+    for name in share.holds if share else ():
+        if (hold := state.events.get(name)) and hold.target_w is not None:
+            yield hold
+
+
+def live_holds(state: State, share: ShareRecord | None, at: datetime) -> list[EventRecord]:
+    holds = accepted_holds(state, share)
+    return [it for it in holds if not (it.closed or it.cancelled_at) and at < it.end]
+
+
+def share_state(state: State, name: str, place: LogPlace, at: datetime) -> ShareState:
+    share = state.fleet.shares.get(name)
+    held = {hold.request.id: hold.confirmed for hold in live_holds(state, share, at)}
+    return ShareState(place, held, withdrawn=bool(share and share.withdrawn_by))
+
+
+def tie_view(state: State, at: datetime) -> TieView:
+    tie = state.fleet
+    fleet, site = tie.names or (None, None)
+    shares = (
+        HeldShare(name, [hold.request.id for hold in live_holds(state, it, at)], it.withdrawn_by)
+        for name, it in tie.shares.items()
+    )
+    shown = [share for share in shares if share.holds or share.withdrawn_by]
+    return TieView(
+        fleet, site, state.awaits_shares, tie.bounds.lowest_mw, tie.bounds.longest_s, shown
+    )
+
+
+def share_seconds(state: State, name: str, since_s: int) -> EventSeconds:
+    """Each hold has a trace of its own. They overlap, and each is logged at its own pace."""
+    holds = sorted(accepted_holds(state, state.fleet.shares.get(name)), key=lambda it: it.start)
+    runs: list[SecondsRun] = []
+    next_s, complete = since_s, True
+    for hold in holds:
+        page = page_of_seconds(hold, next_s)
+        # An earlier hold that is still being traced may yet fill a gap.
+        if page.runs and (
+            len(runs) >= RUNS_A_PAGE or not (complete or page.runs[0].first_s <= next_s)
+        ):
+            return EventSeconds(runs, next_s, complete=False)
+        runs += page.runs
+        next_s, complete = page.next_s, complete and page.complete
+    return EventSeconds(runs, next_s, complete)

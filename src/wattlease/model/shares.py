@@ -1,0 +1,94 @@
+"""What a site tells its fleet.
+
+A site's *share* of a fleet's event is a set of *holds*. Each hold is an ordinary event in the
+site's log: one limit, for one window, which never changes. The lowest of them rules. So the fleet
+tightens a share by adding a hold, and loosens it by releasing one.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from wattlease.model.views import ServerCounts
+
+HOLD_PREFIX = "fleet:"
+"""The id of every hold begins with this."""
+MAX_LIVE_HOLDS = 1000
+"""Half of a site's live events, so that a fleet always leaves room for the site's own."""
+
+LogPlace = tuple[int, int]
+"""A site's history, and an index in its log. Answers that arrive late are put in order by it."""
+Watts = Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class ShareQuote(Struct, frozen=True):
+    """The lowest limit that a site would hold."""
+
+    floor_w: Watts
+    limited_by: str
+
+
+class ShareState(Struct, frozen=True):
+    """One share, as the site's log has it."""
+
+    place: LogPlace
+    held: dict[str, bool] = {}
+    """The holds in force or booked, by id: whether servers confirmed their orders for each."""
+    refused: dict[str, ShareQuote] = {}
+    """Only in the answer to the request that asked for them."""
+    withdrawn: bool = False
+    """The site's operator has taken the site out of this event."""
+
+
+class SiteFacts(Struct, frozen=True):
+    """What a fleet must know of a site even while it cannot reach it."""
+
+    baseline_w: Watts
+    fallen_w: Watts
+    """Load that has ended since the baseline was read, as in `EventView.fallen_mw`."""
+    peak_w: Watts
+    """The most that the site can draw."""
+    history: int
+
+
+class SiteTerms(Struct, frozen=True):
+    """What a site could give, and at what cost. These are hints: only a logged hold counts."""
+
+    floors: list[tuple[float, ShareQuote]]
+    """By deadline in seconds, the shortest first."""
+    prices: list[tuple[float, Watts]]
+    """The logarithm of a price in work for each watt, rising, and what the site then draws."""
+    safe_w: Watts
+    """The most that it draws with no controllers..."""
+    safe_s: float
+    """...from this long after it has lost them."""
+    lead_s: float
+    """It sheds at once for a hold that is due within this time, and confirms before it answers."""
+    work: float
+    """Its rate of work with nothing held back: the sum of its running servers' weights."""
+
+
+class SiteOutlook(Struct, frozen=True):
+    """The answer to a fleet's poll."""
+
+    place: LogPlace
+    calendar_s: float
+    tied: bool
+    """False until the fleet has tied the site to itself, and again after the site is restored."""
+    facts: SiteFacts
+    terms: SiteTerms
+    power_w: Watts
+    estimated_w: Watts
+    work_share: float
+    steady: bool
+    servers: ServerCounts
+    jobs: dict[str, int]
+    risks: list[str]
+    """The ids of the holds that it cannot vouch for."""
+    own_limit: tuple[Watts, float] | None
+    """The lowest target of its own events that is in force, and the Unix time of its end."""
+    digest: int
+    shares: dict[str, ShareState] | None
+    """By event, those with a live hold. None if they are as the poll's `digest` said."""
+    sure: bool = True
+    """False if too many servers are unread for its baseline to be believed."""
