@@ -7,18 +7,15 @@ from tests.control.simulated import Simulated
 from tests.formats.plain import differences, plain
 from wattlease.ledger.state import decode
 from wattlease.model import api
-from wattlease.model.copies import FromStore, ToStore
 from wattlease.model.formats import ProductRelease, TooNewError, format_of
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.release import THIS
 from wattlease_lab.backends.simulated.draw import draw_plan
 from wattlease_lab.backends.simulated.network import Network
-from wattlease_lab.backends.simulated.ownership import OwnershipCheck
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.genesis import Genesis
 
-NEW_HISTORY = ("restore", "empty_majority")
 STRAYS, RESTORES = [14, 33, 49], [4, 40, 96]
 """The first seeds in which a gang cannot reach the stores, and in which the log is restored."""
 
@@ -32,16 +29,16 @@ def seeds(quick, slow):
     return [*quick, *(pytest.param(seed, marks=pytest.mark.full) for seed in slow)]
 
 
-def hold_at(monkeypatch, held, new_links=()):
+def hold_at(monkeypatch, held):
     """The log starts in that format, and the stores say that they read no later one.
 
-    Messages are sent in it too, but for those in `new_links`.
+    Messages are sent in it too.
     """
     seed, send = Genesis.seed, Network.send
 
     def send_held(network, sender, receiver, message):
         try:
-            cut = message if isinstance(message, new_links) else THIS.as_held_in(held, message)
+            cut = THIS.as_held_in(held, message)
         except TooNewError:
             return
         send(network, sender, receiver, cut)
@@ -50,12 +47,6 @@ def hold_at(monkeypatch, held, new_links=()):
     monkeypatch.setattr(Genesis, "seed", lambda *given: replace(seed(*given), format=held))
     monkeypatch.setattr(Network, "send", send_held)
     monkeypatch.setattr(PRODUCTION.store, "release", earlier)
-
-
-def without_restores(plan):
-    """Format 2 has no histories, so a restore ends it."""
-    kept = (each for each in plan.store_faults if each.kind not in NEW_HISTORY)
-    return replace(plan, store_faults=tuple(kept))
 
 
 def check(plan, held):
@@ -68,41 +59,14 @@ def check(plan, held):
     assert list(differences(plain(state), plain(decode(THIS.encode(state))))) == []
 
 
-@pytest.mark.parametrize("seed", seeds([1, 2], range(3, 13)))
-def test_promises_are_kept_in_format_2_and_a_snapshot_loses_nothing(seed, monkeypatch):
-    hold_at(monkeypatch, 2)
-    # A store of 0.2.0 cannot be told that an attempt was given up. The next test has later ones.
-    monkeypatch.setattr(OwnershipCheck, "_strays", lambda _: [])
-    check(without_restores(plan_of(seed)), 2)
+@pytest.mark.parametrize("seed", seeds([1, 2], sorted({*range(3, 13), *STRAYS, *RESTORES})))
+def test_promises_are_kept_in_format_4_and_a_snapshot_loses_nothing(seed, monkeypatch):
+    hold_at(monkeypatch, 4)
+    check(plan_of(seed), 4)
 
 
-@pytest.mark.parametrize("seed", seeds([], STRAYS))
-def test_in_format_2_a_store_that_is_upgraded_keeps_no_stray_shard(seed, monkeypatch):
-    hold_at(monkeypatch, 2, new_links=ToStore | FromStore)
-    check(without_restores(plan_of(seed)), 2)
-
-
-@pytest.mark.parametrize("seed", seeds([1], [*STRAYS, *RESTORES]))
-def test_promises_are_kept_in_format_3_through_restores_and_with_no_stray_shard(seed, monkeypatch):
-    hold_at(monkeypatch, 3)
-    check(plan_of(seed), 3)
-
-
-def test_a_retry_gets_the_same_answer_after_the_raise(monkeypatch):
-    hold_at(monkeypatch, 2)
-    site, request = Simulated(), api.SubmitJob("j", JobSpec("work"))
-    assert [site.ask(request)["spec"]["pause"] for _ in range(2)] == ["never"] * 2
-    monkeypatch.undo()
-    site.world.run_for(3)
-    assert site.ask(api.GetStatus())["versions"]["format"] == THIS.newest
-    assert isinstance(site.ask(request), dict)
-    site.ask(api.SubmitJob("later", JobSpec("work", pause="never")))
-    assert site.ask(replace(request, id="later")).code == "conflict"
-
-
-@pytest.mark.parametrize("held", [2, 3, 4])
-def test_a_request_that_needs_the_new_format_says_so(monkeypatch, held):
-    hold_at(monkeypatch, held)
+def test_a_request_that_needs_the_new_format_says_so(monkeypatch):
+    hold_at(monkeypatch, 4)
     rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=rule)))
     assert "finish the upgrade first" in problem.message and "check" in problem.message

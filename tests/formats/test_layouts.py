@@ -8,12 +8,12 @@ import pytest
 from msgspec import msgpack
 
 from tests.formats import layouts
-from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS, Digest, Grant
+from wattlease.model.older_format import layouts_of
 from wattlease.model.release import THIS
 
 
-@pytest.mark.parametrize(("number", "release"), [(2, "0.2.0"), (3, "0.3.0"), (4, "0.4.0")])
+@pytest.mark.parametrize(("number", "release"), [(4, "0.4.0")])
 def test_every_type_is_cut_down_to_its_released_layout(number, release):
     """A failure means that an old field was changed."""
     now = {it.cls.__name__: it for it in layouts.structs_in(layouts.ROOTS).values()}
@@ -22,8 +22,6 @@ def test_every_type_is_cut_down_to_its_released_layout(number, release):
         name = full_name.rpartition(".")[2]
         cut = layouts.inspect.type_info(THIS.codecs[number].types.struct(now[name].cls))
         layout = layouts.layout(cut)
-        if number == 2 and cut.cls.__name__ in ("JobSpec", "ReserveStart"):
-            layout["fields"]["pause"] = layout["fields"]["pause"].replace(", slice", "")
         # What users write keeps its later fields, to refuse them.
         if now[name].forbid_unknown_fields or name.endswith("_Shared"):
             layout["fields"] = dict(list(layout["fields"].items())[: len(released["fields"])])
@@ -31,10 +29,6 @@ def test_every_type_is_cut_down_to_its_released_layout(number, release):
         assert (layout["tag"], layout["listed"]) == (released["tag"], released["listed"]), name
         first = [field.name for field in now[name].fields][: len(released["fields"])]
         assert first == list(released["fields"]), name
-        if number == 2 and cut.cls.__name__ == "JobSpec":
-            layout["defaults"]["pause"] = msgpack.decode(
-                b"\x81\xa8workload\xa1w", type=JobSpec
-            ).pause
         assert released["defaults"].items() <= layout["defaults"].items() or name.endswith("State")
 
 
@@ -50,9 +44,17 @@ def test_rows_of_readings_and_orders_are_sent_as_released():
     assert len(sent[1].table) == 3 * np.dtype(orders).itemsize
 
 
-@pytest.mark.parametrize("number", [2, 3, 4])
+@pytest.mark.parametrize("number", [4])
 def test_an_older_format_has_no_type_or_field_that_its_release_lacked(number):
     path = Path(__file__).parent / f"0.{number}.0/expected/layouts.json"
     released = {name: [*it["fields"]] for name, it in json.loads(path.read_bytes()).items()}
-    written = {name: [*fields] for name, fields in THIS.codecs[number].layouts().items()}
+    written = {name: [*fields] for name, fields in layouts_of(number).items()}
     assert written == released
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_all_that_an_earlier_release_stored_has_its_place_in_format_4(release):
+    described = json.loads((Path(__file__).parent / release / "expected/layouts.json").read_bytes())
+    held = {name.rpartition(".")[2]: [*fields] for name, fields in layouts_of(4).items()}
+    for name, released in described.items():
+        assert held[name.rpartition(".")[2]][: len(released["fields"])] == [*released["fields"]]

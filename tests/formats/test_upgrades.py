@@ -88,15 +88,14 @@ def fields_of(old, new):
     return new
 
 
-@pytest.mark.skipif(
-    not in_history(RELEASE_0_1),
-    reason="the upgrade from 0.1.0 was not tested: it needs git, and a clone with its history",
+@pytest.mark.skipif(not in_history(RELEASE_0_1), reason=NO_HISTORY)
+@pytest.mark.parametrize(
+    "commit", [RELEASE_0_1, RELEASE_0_2, RELEASE_0_3], ids=["0.1.0", "0.2.0", "0.3.0"]
 )
-def test_a_site_of_the_first_release_loses_nothing(folder):
-    install = Install(folder / "install").put_commit(RELEASE_0_1)
+def test_a_site_of_an_early_release_loses_nothing(folder, commit):
+    install = Install(folder / "install").put_commit(commit)
     with closing(Site(folder, servers=3)) as site:
         set_up(site, install)
-        assert "versions" not in site.get("status")
         stepper, jobs = stepper_from(install, folder), {}
         for name in ("adopted", "restored"):
             site.do(install, "job", "submit", f"--id={name}", *stepper)
@@ -175,25 +174,6 @@ def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
         roll(site, (old, THIS), (new, LATER), lambda: None)
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_a_rolling_upgrade_from_0_2_0_keeps_an_event_and_every_jobs_meaning(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
-    with closing(Site(folder, servers=6)) as site:
-
-        def submit(install, name):
-            site.do(install, "job", "submit", f"--id={name}", "--workload=w", "sleep", "900")
-            site.do(install, "job", "cancel", name)
-            return site.get(f"jobs/{name}")["spec"].get("pause", "never")
-
-        def meanwhile():
-            assert submit(new, f"meanwhile-{site.get('jobs')['total']}") == "never"
-            site.do(old, "job", "show", "on-n0")
-
-        roll(site, (old, EARLIER[RELEASE_0_2]), (new, THIS), meanwhile)
-        assert {job["spec"]["pause"] for job in site.get("jobs")["items"]} == {"never"}
-        assert (submit(old, "old-client"), submit(new, "new-client")) == ("never", "slice")
-
-
 @pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
 def test_a_rolling_upgrade_from_0_4_0_keeps_an_event_and_its_jobs(folder):
     old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
@@ -204,13 +184,13 @@ def test_a_rolling_upgrade_from_0_4_0_keeps_an_event_and_its_jobs(folder):
             site.do(old, "job", "show", "on-n0")
             assert site.run(new, "reserve", "book", *terms).returncode
 
-        roll(site, (old, EARLIER[RELEASE_0_4]), (new, THIS), meanwhile)
+        roll(site, (old, EARLIER), (new, THIS), meanwhile)
         assert site.get("reserves")["total"] == 0
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_this_release_changes_a_site_whose_controllers_are_on_0_2_0(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+def test_this_release_changes_a_site_whose_controllers_are_on_0_4_0(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
     with closing(Site(folder, servers=1)) as site:
         set_up(site, old)
         changed = tomllib.loads((folder / "site.toml").read_text())
@@ -219,14 +199,10 @@ def test_this_release_changes_a_site_whose_controllers_are_on_0_2_0(folder):
         assert "applied as revision 1" in site.do(new, "site", "apply", "site.toml", "--revision=0")
         assert 'name = "added"' in site.do(old, "site", "export", "site.toml")
 
-        (folder / "site.toml").write_text(tomli_w.dumps(changed | {"power_off_s": 7}))
-        too_new = site.run(new, "site", "apply", "site.toml", "--revision=1")
-        assert too_new.returncode and "finish the upgrade first" in too_new.stderr
 
-
-@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_0_2_0_opens_what_this_one_wrote_before_the_raise(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+def test_0_4_0_opens_what_this_one_wrote_before_the_raise(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
     with closing(Site(folder, servers=3)) as site:
         site.do(old, "init", "site.toml")
         tried = [name for name in site.daemons if name != "r1"]
@@ -243,7 +219,7 @@ def test_0_2_0_opens_what_this_one_wrote_before_the_raise(folder):
 
         site.stop(*tried)
         site.start(old, *tried)
-        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.2.0"})
+        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.4.0"})
         assert (status["single_copies"], status["lost_copies"]) == (0, 0)
         assert site.until("jobs/adopted", running)["restarts"] == 0
         step = last_step(site, "adopted")
@@ -257,11 +233,7 @@ def test_0_2_0_opens_what_this_one_wrote_before_the_raise(folder):
         site.until("jobs/restored/log", lambda log: resumed in log["text"])
 
 
-EARLIER = {
-    RELEASE_0_2: ProductRelease((0, 2, 0), {2: THIS.codecs[2]}),
-    RELEASE_0_3: ProductRelease((0, 3, 0), {it: THIS.codecs[it] for it in (2, 3)}),
-    RELEASE_0_4: ProductRelease((0, 4, 0), {it: THIS.codecs[it] for it in (2, 3, 4)}),
-}
+EARLIER = ProductRelease((0, 4, 0), {4: THIS.codecs[4]})
 
 
 class Gangs:
@@ -294,10 +266,7 @@ class Gangs:
         )
 
     def _refused(self, job):
-        if "cause" in job:
-            return "no check" in job["cause"]
-        logs = (self._site.get(f"jobs/{job['id']}/log?rank={rank}") for rank in (0, 1))  # 0.2.0
-        return any(log and "no check" in log["text"] for log in logs)
+        return "no check" in job["cause"]
 
     def save_and_go_on(self):
         site = self._site
@@ -322,18 +291,10 @@ def set_up_with_gangs_on_two_releases(site, old, new):
     return gangs
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_2), reason=NO_HISTORY)
-def test_a_gang_on_two_releases_checkpoints_and_goes_on(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_2), Install(folder / "new").put_this()
-    with closing(Site(folder, servers=4)) as site:
-        set_up_with_gangs_on_two_releases(site, old, new).save_and_go_on()
-
-
-@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
-@pytest.mark.parametrize("commit", [RELEASE_0_3, RELEASE_0_4], ids=["0.3.0", "0.4.0"])
-def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder, commit):
-    old, new = Install(folder / "old").put_commit(commit), Install(folder / "new").put_this()
-    earlier = EARLIER[commit]
+@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+    earlier = EARLIER
     with closing(Site(folder, servers=4)) as site:
         gangs = set_up_with_gangs_on_two_releases(site, old, new)
         gangs.save_and_go_on()
@@ -366,10 +327,10 @@ def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder, commit):
         assert site.until("status", lambda it: not it["single_copies"])["lost_copies"] == 0
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_3), reason=NO_HISTORY)
+@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
 def test_a_raise_is_undone_by_the_manuals_steps(folder):
     """And then an override by this release, in the middle of the next upgrade, stops no daemon."""
-    old, new = Install(folder / "old").put_commit(RELEASE_0_3), Install(folder / "new").put_this()
+    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
     with closing(Site(folder, servers=4)) as site:
 
         def found_again(install, *command):
@@ -379,7 +340,7 @@ def test_a_raise_is_undone_by_the_manuals_steps(folder):
             for name in CONTROLLERS[1:]:
                 site.do(install, "member", "add", name, site.addresses[name])
             status = site.until("status", lambda it: all_heard(it) and not it["roll_call"])
-            assert (len(status["controllers"]), status["versions"]["format"]) == (3, 3)
+            assert (len(status["controllers"]), status["versions"]["format"]) == (3, 4)
 
         def upgrade():
             site.stop(*site.daemons)

@@ -47,8 +47,3 @@ def test_a_controller_that_starts_from_a_snapshot_forgets_the_same_lines(format)
     for each in (ledger, restarted):
         after(NOTES[: SPARE_LINES + 20], ledger=each)
     assert restarted.state.audit == ledger.state.audit
-
-
-def test_an_older_format_keeps_only_the_newest_lines_as_its_release_does():
-    ledger = after([NOTES[0], OPENED, *ENROLMENTS], format=1)
-    assert [line.subject for line in ledger.state.audit] == NAMES[-KEPT_LINES:]

@@ -52,8 +52,6 @@ def _awaited(roll_call: "RollCallView") -> Iterator[str]:
             f"It lacks {', '.join(roll_call.missing)}. Apply a site file that has them, or run "
             "`wattlease node declare-dead` once they are surely dead."
         )
-    if roll_call.awaits_upgrade:
-        yield "The stores know of jobs that this format cannot log: finish the upgrade."
 
 
 def _size(size_gb: float) -> str:

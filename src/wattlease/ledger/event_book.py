@@ -124,8 +124,7 @@ class EventBook:
             earlier = all_terms(event)
             event.first_request = event.first_request or event.request
             event.revision, event.request = amended.revision, amended.request
-            rebases = record.format == 4 or (record.format < 4 and amended.start > record.at)
-            if rebases and amended.start != event.start:
+            if record.format < 5 and amended.start != event.start:
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps, event.refused_attempts = amended.steps, []

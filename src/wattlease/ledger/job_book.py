@@ -1,8 +1,8 @@
 """The jobs in a site's ledger: the life of each, and the indexes that find them."""
 
-from bisect import insort
 from collections import Counter
-from math import inf
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import msgspec
 
@@ -20,12 +20,10 @@ KEPT_FINISHED_JOBS = 20_000
 KEPT_FINISHED_SPEC_BYTES = 16 << 20
 BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
-MAX_FAILURES = 3
-"""Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
 
 
 def _spec_bytes(job: JobRecord) -> int:
-    """As 0.2.0 wrote it, so that every release forgets the same jobs."""
+    """As 0.4.0 counts it, so that controllers of both releases forget the same jobs."""
     fields = msgspec.to_builtins(job.spec)
     if job.spec.pause == "never":
         del fields["pause"]
@@ -47,8 +45,7 @@ class JobBook:
         self.job_named = {job.id: job for job in jobs}
         self.job_on = {name: job for job in jobs if job.placed for name in job.servers}
         self.job_counts: Counter[JobState] = Counter(job.state for job in jobs)
-        if not state.finished_jobs:  # Format 1 has no such list.
-            state.finished_jobs = [job.number for job in jobs if job.over]
+        self._forgets = True
         self.spec_bytes = sum(_spec_bytes(job) for job in jobs if not job.over)
         """The size of the unfinished jobs' descriptions."""
         self._finished_spec_bytes = sum(_spec_bytes(job) for job in jobs if job.over)
@@ -91,7 +88,7 @@ class JobBook:
         job = JobRecord(submitted.id, self.state.last_job, submitted.spec, record.actor)
         job.servers = submitted.servers
         self._add(job)
-        if not job.spec.external or record.format == 1:  # Its own scheduler keeps that record.
+        if not job.spec.external:  # Its own scheduler keeps that record.
             self._audit(record, "job submitted", job.id)
         return [job]
 
@@ -165,7 +162,7 @@ class JobBook:
             case entries.JobStopped(token=job.token), "stopping":
                 for name in job.servers:
                     del self.job_on[name]
-                if job.then == "failed" and job.checkpoint and record.format >= 3:
+                if job.then == "failed" and job.checkpoint:
                     job.kept_until = record.at + KEPT_FOR
                 self._enter(job, job.then)
             case entries.JobWrittenOff(token=job.token) as written_off, "queued" | "parked":
@@ -211,9 +208,7 @@ class JobBook:
     def _stop(self, job: JobRecord, stopping: entries.JobStopping, record: entries.Record) -> None:
         job.failures += stopping.failed
         job.why, job.then, job.note, job.hall = stopping.why, stopping.then, stopping.note, None
-        if record.format < 3 and job.failures >= MAX_FAILURES:
-            job.then = "failed"
-        elif record.format >= 3 and stopping.failure:
+        if stopping.failure:
             job.failed_on = (*job.failed_on, stopping.failure)[-MOST_FAILURES:]
         if stopping.inferred and job.checkpoint:
             job.kept_until = record.at + KEPT_FOR
@@ -234,15 +229,20 @@ class JobBook:
         finished, size = self.state.finished_jobs, _spec_bytes(job)
         self.spec_bytes -= size
         self._finished_spec_bytes += size
-        if record.format == 1:
-            # Forget what its writer forgot, since its later entries may use those ids again.
-            insort(finished, job.number)
-            self._forget_jobs(most_bytes=inf)
-        else:
-            finished.append(job.number)
-            self._forget_jobs(KEPT_FINISHED_SPEC_BYTES)
+        finished.append(job.number)
+        if self._forgets:
+            self.forget_jobs(KEPT_FINISHED_SPEC_BYTES)
 
-    def _forget_jobs(self, most_bytes: float) -> None:
+    @contextmanager
+    def forgetting_nothing(self) -> Iterator[None]:
+        """For a migration, which has a rule of its own."""
+        self._forgets = False
+        try:
+            yield
+        finally:
+            self._forgets = True
+
+    def forget_jobs(self, most_bytes: float) -> None:
         finished, count = self.state.finished_jobs, 0
 
         def over(factor: float) -> bool:
@@ -251,8 +251,7 @@ class JobBook:
 
         if not over(BATCH):
             return
-        costed = self._events.traced() if self.state.format >= 4 else []
-        costed = [event for event in costed if event.lost_s]
+        costed = [event for event in self._events.traced() if event.lost_s]
         while over(1.0):
             old = self.state.jobs.pop(finished[count])
             for event in (event for event in costed if old.number in event.lost_s):
@@ -289,8 +288,7 @@ class JobBook:
         job.saves_fail = False
         job.token, job.servers, job.sessions, job.phase_s = token, servers, sessions, phase_s
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = record.at, record.at, None, 0.0
-        if record.format >= 3:
-            job.left_s, job.left_at_s = job.spec.time_limit_s, None
+        job.left_s, job.left_at_s = job.spec.time_limit_s, None
         self.job_on.update(dict.fromkeys(job.servers, job))
         self._enter(job, "running")
 
@@ -308,7 +306,7 @@ class JobBook:
         return True
 
     def _keep_checkpoint(self, job: JobRecord, manifest: Manifest, record: entries.Record) -> None:
-        if job.spec.checkpoint == "exit" and record.format >= 4:
+        if job.spec.checkpoint == "exit":
             job.previous = job.checkpoint
         job.checkpoint = manifest
 

@@ -9,8 +9,8 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec import Raw, Struct, msgpack
 
-FIRST_ROLLING_FORMAT = 2
-"""Format 1 is only read from disks. Its daemons could not run beside any others."""
+FIRST_ROLLING_FORMAT = 4
+"""Earlier formats are only read from disks. Their daemons cannot run beside this release's."""
 
 Kind = TypeVar("Kind")
 

@@ -1,11 +1,12 @@
-"""A site as earlier releases can read it. They refuse a key that they do not know."""
+"""A site as the last release can read it, which refuses a key that it does not know."""
 
 from functools import cache
 from typing import Any
 
 from msgspec import Struct, structs
 
-from wattlease.model.format_2 import Format2
+from wattlease.model.formats import FIRST_ROLLING_FORMAT
+from wattlease.model.older_format import layouts_of
 from wattlease.model.older_types import default_of
 
 
@@ -22,5 +23,5 @@ def lean(value: Any) -> Any:
 @cache
 def _later_defaults(kind: type[Struct]) -> dict[str, Any]:
     """The oldest format lists the fields of what it sends. Of other structs, any may be later."""
-    first = Format2().layouts().get(f"{kind.__module__}.{kind.__name__}", ())
+    first = layouts_of(FIRST_ROLLING_FORMAT).get(f"{kind.__module__}.{kind.__name__}", ())
     return {it.name: default_of(it) for it in structs.fields(kind) if it.name not in first}

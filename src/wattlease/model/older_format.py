@@ -21,6 +21,10 @@ from wattlease.model.packing import MAX_UNPACKED_BYTES, _Packed
 _UNREPORTED = {each.name: default_of(each) for each in structs.fields(Report) if not each.required}
 
 
+def layouts_of(number: int) -> Any:
+    return json.decode(files(__package__).joinpath(f"format_{number}.json").read_bytes())
+
+
 class OlderFormat:
     """It has the types that `format_NUMBER.json` lists, and the first of `READING_FIELDS`."""
 
@@ -32,16 +36,8 @@ class OlderFormat:
 
     @cached_property
     def types(self) -> OlderTypes:
-        return OlderTypes(self.layouts(), self.mends(), strict=["wattlease.model.packing._Shared"])
-
-    def layouts(self) -> Any:
-        return json.decode(files(__package__).joinpath(f"format_{self._number}.json").read_bytes())
-
-    def mends(self) -> dict[str, Mend]:
-        return {
-            "wattlease.model.api.ApplySite": self._repack,
-            "wattlease.ledger.entries.InventoryChanged": self._repack,
-        }
+        mends: dict[str, Mend] = {"ApplySite": self._repack, "InventoryChanged": self._repack}
+        return OlderTypes(layouts_of(self._number), mends, strict=["_Shared"])
 
     def encode(self, value: Any, /) -> bytes:
         match value:

@@ -28,7 +28,6 @@ MAX_NUMBER = 2**31 - 1
 """Of a term or a token. Half their range is left for the new history, and names fit 63 bits."""
 TICKS_PER_S, RANDOM_BITS = 1024, 22
 """A history's name is the time at which it began, so that the later wins, and then chance."""
-FIRST_FORMAT_WITH_HISTORIES = 3
 CALENDAR_ZERO = datetime(2026, 1, 1, tzinfo=UTC)
 
 
@@ -115,16 +114,10 @@ def refound(
     ledger.last_token = ahead(ledger.last_token + TOKEN_JUMP, 1)
     if max(term, ledger.last_token) > MAX_NUMBER:
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
-    ledger.format = format_after(ledger)
     age_s = (now - backup.taken_at).total_seconds()
     doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
     return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)
-
-
-def format_after(ledger: State) -> int:
-    """Of a new history. An upgrade may be under way, so it is raised only as far as it must be."""
-    return max(ledger.format, FIRST_FORMAT_WITH_HISTORIES)
 
 
 def _origin(backup: Backup, history: int) -> str:

@@ -38,15 +38,11 @@ class AuditRecord:
         self._lines = lines
         self._counts = self._count()
 
-    def add(self, line: AuditLine, format: int) -> None:
-        """`format` is that of the entry which made the line."""
+    def add(self, line: AuditLine) -> None:
         lines, enrolled = self._lines, line.action == ENROLLED
         lines.append(line)
         self._counts[enrolled] += 1
-        if format < 4:
-            self._counts.subtract(each.action == ENROLLED for each in lines[:-KEPT_LINES])
-            del lines[:-KEPT_LINES]
-        elif self._counts[enrolled] >= KEPT_LINES + SPARE_LINES:
+        if self._counts[enrolled] >= KEPT_LINES + SPARE_LINES:
             alike = [at for at, each in enumerate(lines) if (each.action == ENROLLED) == enrolled]
             old = set(alike[:-KEPT_LINES])
             lines[:] = [each for at, each in enumerate(lines) if at not in old]

@@ -17,7 +17,6 @@ from wattlease.replication.entries import (
     CommonState,
 )
 
-FIRST_FORMAT = 4
 BUSY = Problem("unavailable", "the log is busy")
 EXPIRED = Problem("unavailable", "the request had expired when it reached the leader")
 _UNDECIDED = ("unavailable", "unauthorized")
@@ -81,7 +80,7 @@ class Calls(Generic[Change]):
             reply(decided.problem)
         elif self._clock.seconds(now) > call.expires_s:
             reply(EXPIRED)
-        elif known_by == "nothing" or state.format < FIRST_FORMAT:
+        elif known_by == "nothing":
             return RequestCopy(caller, self._append, reply)
         else:
             return RequestCopy(

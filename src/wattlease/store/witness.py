@@ -8,7 +8,7 @@ from heapq import nsmallest
 from typing import Protocol
 
 from wattlease.model.copies import Sync, first_number
-from wattlease.model.papers import FIRST_FORMAT, LastHeard
+from wattlease.model.papers import LastHeard
 
 ENDED_KEPT = 20_000
 """As many as the log keeps."""
@@ -29,8 +29,6 @@ class Witness:
         self.live = {job for job, heard in self._heard.items() if not heard.ended}
 
     def hear(self, sync: Sync, ended: Sequence[int]) -> None:
-        if sync.format < FIRST_FORMAT:
-            return
         # Until its roll call is over, a restored log is sure only of what it has done itself.
         least = first_number(sync.term) if sync.survey else 1
         news = {

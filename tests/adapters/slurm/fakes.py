@@ -256,7 +256,6 @@ class FakeCluster:
         self.down = False
         self.lose_answers = False
         self.fault = None
-        self.format = 4
         self.shown_as = "running"
         self.silent: set[str] = set()
         """A job that is let go on one of these stays `stopping`."""
@@ -310,7 +309,7 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
+        return SimpleNamespace(at=at, events=events)
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()

@@ -132,12 +132,11 @@ def test_joining_a_job_that_can_be_sliced_is_asked_for_as_such(booked):
 
 
 def test_a_job_that_will_not_be_capped_is_asked_for_at_its_peak(world):
-    world.cluster.format = 3
     world.slurm.settings = policy(budgeted_accounts=frozenset({"grant"}))
     world.cluster.book(DAY_S, 60)
     world.slurm.add(1, account="grant")
     world.run(2)
-    assert world.cluster.asked == [(2, "never", None, False)]
+    assert world.cluster.asked == [(1, "never", None, False, "full speed")]
 
 
 def test_a_granted_job_stays_out_of_other_peoples_reservations(booked):

@@ -27,14 +27,13 @@ def test_a_job_that_ends_in_an_event_frees_none_that_was_tied_to_it(tied):
     assert tied.registered() == [("slurm:1", "g1", "g2", "slice")]
 
 
-@pytest.mark.parametrize("format", [3, 4])
-def test_the_server_that_it_leaves_gets_a_job_only_if_that_can_be_registered(tied, format):
-    tied.cluster.format, tied.cluster.grants = format, 1
+def test_the_server_that_it_leaves_gets_a_job_which_is_registered(tied):
+    tied.cluster.grants = 1
     del tied.slurm.jobs["2"]
     tied.slurm.add(3, excluded=frozenset({"g4", "g5"}))
     tied.run(3)
-    assert tied.running() == ["1", "3"][: format - 2]
-    assert (("slurm:3", "g3", "slice") in tied.registered()) == (format == 4)
+    assert tied.running() == ["1", "3"]
+    assert ("slurm:3", "g3", "slice") in tied.registered()
 
 
 def test_a_tied_job_that_is_preempted_is_not_kept_sliced(tied):

@@ -64,17 +64,6 @@ def test_the_end_of_one_tenant_thaws_no_other_in_an_event_and_all_are_lent_time(
     assert len(world.cluster.views) == 1 and world.registered() == [("slurm:1,2", "g1", "slice")]
 
 
-def test_nothing_is_sliced_until_an_upgrade_is_finished(world):
-    world.cluster.format = 2
-    world.slurm.add(1, "g1")
-    world.slurm.add(2, "g1")
-    world.run()
-    assert world.registered() == [("slurm:1", "g1", "never")]
-    world.cluster.format = 3
-    world.run()
-    assert world.registered() == [("slurm:1,2", "g1", "slice")]
-
-
 @pytest.mark.parametrize(
     ("job", "pause"),
     [

@@ -4,9 +4,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from wattlease.model import api
-from wattlease.model.formats import TooNewError
 from wattlease.model.jobs import JobSpec
-from wattlease.model.release import THIS
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -58,12 +56,6 @@ def test_a_job_that_is_over_on_all_of_its_servers_is_done(live):
     live.ask(api.FinishJob("slurm-1", tuple(live.names[2:])))
     live.wait(1)
     assert live.state("slurm-1") == "done"
-
-
-def test_an_older_format_does_not_take_some_servers_for_the_whole_job():
-    assert THIS.codecs[3].encode(api.FinishJob("j"))
-    with pytest.raises(TooNewError):
-        THIS.codecs[3].encode(api.FinishJob("j", ("a",)))
 
 
 def test_a_server_that_was_declared_dead_and_is_back_ends_no_job(live):

@@ -1,6 +1,5 @@
 """The active adapter's pass over both sides."""
 
-import math
 from contextlib import suppress
 
 from wattlease.adapters.slurm.faults import Faults
@@ -20,8 +19,6 @@ from wattlease.model.site import Site
 from wattlease.model.views import Status
 
 POLICY_S = 60.0
-SLICES_FROM_FORMAT = 3
-BOUNDS_FROM_FORMAT = 4
 
 
 class ActiveAdapter:
@@ -110,9 +107,6 @@ class ActiveAdapter:
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
-        in_use = status.versions.format if status.versions else math.inf
-        self._rules.may_slice = in_use >= SLICES_FROM_FORMAT
-        self._registry.may_shrink = self._grants.may_spare = in_use >= BOUNDS_FROM_FORMAT
         with trying("register_jobs", now):
             self._register(view, ours)
         if holds is not None:

@@ -40,8 +40,6 @@ class StartGrants:
         self._granted_at: dict[str, float] = {}
         """By handle, until the job must have been seen to start."""
         self._registering = False
-        self.may_spare = True
-        """False during an upgrade from a release whose questions lack `full_speed`."""
 
     def begin_pass(self, holding: bool, registering: bool, now: float) -> None:
         """Unless the cluster is `registering` our jobs, it can only cap those that start.
@@ -68,10 +66,8 @@ class StartGrants:
         full_speed = why_unlendable(job, view) is not None
         pausable = job.exclusive and self._registering and not full_speed
         pause = self._rules.surest_pause(job) if pausable else "never"
-        if full_speed and not self.may_spare:  # It counts as more jobs that can be capped.
-            servers = min(math.ceil(servers * self._uncapped_ratio(kinds)), len(site.servers))
         for_s = view.policy.longest_run_s(job)
-        return Question(spec.workload, servers, pause, for_s, shares, full_speed and self.may_spare)
+        return Question(spec.workload, servers, pause, for_s, shares, full_speed)
 
     def is_worth_asking(self, question: Question, now: float) -> bool:
         refusals = sum(at == now for at in self._refused_at.values())
@@ -119,9 +115,7 @@ class StartGrants:
         if not workloads:
             return None
         hungriest = max(workloads, key=lambda workload: workload.busy_w).name
-        return Question(
-            hungriest, len(kinds), "never", for_s, shares, full_speed and self.may_spare
-        )
+        return Question(hungriest, len(kinds), "never", for_s, shares, full_speed)
 
     def _ask(self, question: Question, now: float) -> bool:
         workload, servers, pause, for_s, shares, full_speed = question
@@ -143,11 +137,3 @@ class StartGrants:
         if not granted:
             self._refused_at[question] = now
         return granted
-
-    def _uncapped_ratio(self, kinds: Collection[str]) -> float:
-        """What a server adds to idle power at its peak, over what it adds at its lowest cap."""
-        return max(
-            (kind.peak_w - kind.idle_w) / max(kind.min_cap_w - kind.idle_w, 1.0)
-            for kind in self._site.server_types
-            if kind.name in kinds
-        )

@@ -62,8 +62,6 @@ class Registry:
         """The servers of the jobs that have been let go, and have yet to answer. None: unknown."""
         self._emptied: set[str] = set()
         self._reread_at = 0.0
-        self.may_shrink = True
-        """False during an upgrade from a release that finishes a job only whole."""
 
     def registered(self) -> Registered:
         parts = [part for part in self._registered.values() if part.spec.pause != "never"]
@@ -159,7 +157,7 @@ class Registry:
             self._log("let_go", job=id)
             self._emptied.difference_update(self._registered.pop(id).servers)
         shrunk = [id for id, part in stale.items() if 0 < len(in_use[id]) < len(part.servers)]
-        for id in shrunk[: CHANGES_PER_PASS * self.may_shrink]:
+        for id in shrunk[:CHANGES_PER_PASS]:
             self._shrink(id, in_use[id])
 
     def _shrink(self, id: str, in_use: set[str]) -> None:

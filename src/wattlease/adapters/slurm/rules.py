@@ -88,8 +88,6 @@ class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
-        self.may_slice = True
-        """False during an upgrade from a release that has no slices."""
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
         by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
@@ -115,7 +113,7 @@ class JobRules:
         )
 
     def pause(self, job: QueueEntry) -> ExternalPause:
-        return (self._rule(job).pause or DEFAULT_PAUSE) if self.may_slice else "never"
+        return self._rule(job).pause or DEFAULT_PAUSE
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
         """What it will allow at least, in whichever of its partitions it starts."""

@@ -61,10 +61,10 @@ class Papers:
         self.last_heard: dict[int, LastHeard] = {}
         """By job: the latest that any store knows, during a roll call."""
 
-    def news(self, store: str, now: float) -> PaperNews | None:
+    def news(self, store: str, now: float) -> PaperNews:
         state, shelf = self._state, self._shelves[store]
         papers: dict[int, bytes] = {}
-        if state.format >= FIRST_FORMAT and (answer := shelf.answer):
+        if answer := shelf.answer:
             shelf.answer, papers = None, self._describe(answer.wanted)
             # Until the roll call is over, the store's inventory may be the better one.
             if not state.roll_call and now > shelf.inventory_at + RESEND_S:
@@ -73,7 +73,7 @@ class Papers:
                     papers[INVENTORY], shelf.inventory_at = text, now
         if state.roll_call:
             return PaperNews(papers, shelf.list_from, shelf.testify_from)
-        return PaperNews(papers) if state.format >= FIRST_FORMAT else None
+        return PaperNews(papers)
 
     def hear(self, store: str, asked: PaperNews | None, answer: PaperAnswer | None) -> None:
         """A store of an earlier release gives no answer, and has nothing to list."""

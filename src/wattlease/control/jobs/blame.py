@@ -28,7 +28,6 @@ MOST_SHARE, MOST_SHARE_BY_WITNESSES = 0.25, 0.02
 BLAMED_FOR = timedelta(minutes=15)
 """Disks are cleared and shares come back. To try again costs one job a start, and no work."""
 LOOK_S = 1.0
-FIRST_FORMAT = 3
 
 
 @dataclass(frozen=True)
@@ -57,7 +56,7 @@ class Blames:
         """Where several ranks failed, there is no telling which took the others with it."""
         saved_here = job.checkpoint is not None and job.checkpoint.token == job.token
         early = not failure.ran or (failure.lasted_s <= EARLY_S and not saved_here)
-        if early and len(failure.servers) == 1 and self._state.format >= FIRST_FORMAT:
+        if early and len(failure.servers) == 1:
             server = self.allocations.inventory.site.index_of[failure.servers[0]]
             self._suspicions.setdefault(server, {})[job.number] = Suspicion(job, job.token, failure)
 

@@ -12,7 +12,6 @@ from itertools import islice
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Mask
-from wattlease.control.copies import papers
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.servers.allocations import Allocations
@@ -68,8 +67,7 @@ class RollCaller:
         stores = self.copy_manager.unsurveyed()
         missing = self.missing()
         unlisted = bool(roll_call.unlisted or missing or self._misfit)
-        upgrade = self._state.format < papers.FIRST_FORMAT and self._needs_upgrade()
-        return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED], upgrade)
+        return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED])
 
     def awaits(self, server: str) -> bool:
         waiting = self._state.roll_call is not None
@@ -181,15 +179,9 @@ class RollCaller:
             change = entries.JobStopping(job.number, job.token, "fenced", then, REPLACED)
         self.decisions.decide(job.number, change)
 
-    def _needs_upgrade(self) -> bool:
-        """Whether the stores know what an earlier format cannot log."""
-        return bool(self._papers.unknown()) or self._papers.token_ceiling > self._state.last_token
-
     def _recover(self) -> bool:
         """Queue the jobs that only the stores know. True if none with a usable paper is left."""
         unknown, workloads = self._papers.unknown(), self._inventory.workload_index
-        if self._state.format < papers.FIRST_FORMAT:
-            return not self._needs_upgrade()
         found = [
             entries.JobFound(job, paper.id, paper.spec, paper.submitted_by)
             for job, paper in unknown.items()

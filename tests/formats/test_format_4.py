@@ -1,0 +1,64 @@
+"""While format 4 is in use, everything is written as 0.4.0 reads it."""
+
+import json
+import zlib
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from tests.daemons.rig import LEASE, REPORT, small_site
+from wattlease.ledger import entries
+from wattlease.model import packing, tasks
+from wattlease.model.formats import TooNewError
+from wattlease.model.jobs import ExitCheckpoint, JobSpec
+from wattlease.model.leases import Grant
+from wattlease.model.release import THIS
+
+RELEASED = json.loads((Path(__file__).parent / "0.4.0/expected/layouts.json").read_bytes())
+NOON = datetime(2030, 1, 1, 12, tzinfo=UTC)
+
+
+class Later(Struct, array_like=True, tag=True):
+    token: int
+
+
+def held(value):
+    return THIS.as_held_in(4, value)
+
+
+def test_a_later_field_is_dropped():
+    record = entries.Record(4, NOON, "", entries.JobPlaced(1, 2, ("n0",), (3,), secret="s"))
+    assert "secret" not in msgpack.decode(THIS.encode(record))[3]
+
+
+def test_a_later_task_or_reply_is_lost_and_the_rest_arrive():
+    task, reply = tasks.ShutDown(1), tasks.Stopped(1, 2)
+    assert held(replace(LEASE, tasks=(Later(1), task))).tasks == (task,)
+    assert held(replace(REPORT, replies=(reply, Later(1)))).replies == (reply,)
+    assert held(Grant(1, tasks=[(0, Later(1)), (1, task)])).tasks == [(1, task)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        Later(1),
+        entries.SleepChanged(["n0"], "a later word"),
+        entries.JobSubmitted(
+            "j", JobSpec("w", on_exit=ExitCheckpoint(("*",), ("r",), "A", check=("c",)))
+        ),
+    ],
+)
+def test_what_would_change_its_meaning_is_refused(change):
+    with pytest.raises(TooNewError):
+        THIS.encode(entries.Record(4, NOON, "", change))
+
+
+def test_a_packed_inventory_has_only_the_old_keys():
+    site = small_site()
+    packed = held(entries.InventoryChanged(1, packing.pack(site))).packed
+    shared = msgpack.decode(zlib.decompress(packed))["shared"]
+    assert list(shared["ratings"]) == list(RELEASED["wattlease.model.timing.Ratings"]["fields"])
+    assert packing.pack(packing.unpack(packed, site)) == packing.pack(site)
