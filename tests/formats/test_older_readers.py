@@ -21,5 +21,5 @@ def test_a_request_leaves_out_its_defaults():
 
 def test_a_site_file_has_a_later_key_only_if_it_is_set():
     site = small_site()
-    assert "control" not in tomllib.loads(sitefile.dumps(site))
-    assert "control" in tomllib.loads(sitefile.dumps(replace(site, control=Rollout())))
+    assert "shadow" not in tomllib.loads(sitefile.dumps(site))
+    assert "shadow" in tomllib.loads(sitefile.dumps(replace(site, control=Rollout())))
