@@ -6,7 +6,6 @@ looks inside them. It is also a witness: it remembers what it last heard of each
 
 from msgspec import Struct
 
-FIRST_FORMAT = 4
 INVENTORY = 0
 """No job has this number, so the inventory is filed under it."""
 

@@ -246,7 +246,7 @@ def test_one_that_never_can_be_is_left_in_peace_and_only_capped():
 
 def test_a_width_that_a_slow_meter_cut_short_does_not_cancel_a_long_one():
     own = np.array([(0, 0, -0.23), (0, 0, 0.2)]).T
-    profiles = StopProfiles(LiveSite(1).cluster.site, 5, np.ones(2, bool), own)
+    profiles = StopProfiles(LiveSite(1).cluster.site, np.ones(2, bool), own)
     assert profiles.by_job[2].tolist() == [0, 0.2]
 
 

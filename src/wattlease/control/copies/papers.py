@@ -9,7 +9,6 @@ from msgspec import DecodeError, Struct, msgpack
 from wattlease.ledger.records import State
 from wattlease.model import packing
 from wattlease.model.jobs import JobSpec
-from wattlease.model.papers import FIRST_FORMAT as FIRST_FORMAT
 from wattlease.model.papers import INVENTORY, LastHeard, PaperAnswer, PaperNews
 
 TOKEN_STEP = 10_000

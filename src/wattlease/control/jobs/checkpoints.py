@@ -353,7 +353,7 @@ class Checkpoints:
             self._release(attempt.job, attempt.servers, attempt.number)
 
     def _distrust(self, job: JobRecord) -> None:
-        if not job.saves_fail and self.allocations.ledger.state.format >= 4:
+        if not job.saves_fail:
             self.decisions.decide((SavesFailing, job.number), SavesFailing(job.number, job.token))
 
     def _end(self, attempt: Attempt) -> None:

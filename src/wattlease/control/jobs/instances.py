@@ -22,7 +22,7 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.ledger.entries import FREED_FROM_FORMAT, JobStopped, JobStopping, ServersFreed
+from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import LATE_THAW_FROM_FORMAT, LATE_THAW_S, pattern_of
@@ -150,8 +150,7 @@ class InstanceReconciler:
     def _free(self, job: JobRecord, servers: set[int]) -> bool:
         """Another scheduler's job is never started again, so it can give up a server at a time."""
         allocations = self.allocations
-        able = job.spec.external and allocations.ledger.state.format >= FREED_FROM_FORMAT
-        if not (able and 0 < len(servers) < len(allocations.servers_of[job.number])):
+        if not (job.spec.external and 0 < len(servers) < len(allocations.servers_of[job.number])):
             return False
         names = tuple(self.inventory.names[server] for server in sorted(servers))
         self.decisions.decide(job.number, ServersFreed(job.number, names))

@@ -76,7 +76,7 @@ class TimeKeeper:
             self._left_s[heads[free]] -= now - since
         self._forecast(heads, now)
         self._end(heads[(self._left_s[heads] <= 0) & ~self.allocations.stopping[heads]])
-        if self.allocations.ledger.state.format >= 3 and now >= self._log_at:
+        if now >= self._log_at:
             self._log(heads, free, now)
 
     def _heads(self) -> Ints:

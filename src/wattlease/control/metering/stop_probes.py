@@ -14,7 +14,6 @@ from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.ripple import SLOTS
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stop_profiles import FIRST_FORMAT
 from wattlease.control.servers.stops import StopCurve
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
@@ -109,8 +108,6 @@ class StopProber:
         `spare_w` is the most that the load may dip by.
         """
         now, allocations = snapshot.now, self._allocations
-        if allocations.ledger.state.format < FIRST_FORMAT:
-            return
         self._tries.forget(self._tried != allocations.token)
         self._tried = allocations.token.copy()
         for server, question in list(self._open.items()):

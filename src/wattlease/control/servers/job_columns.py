@@ -120,7 +120,7 @@ class FrozenAllocations(JobColumns, TraitColumns):
     def _stop_profiles(self, live: JobColumns, state: State) -> StopProfiles:
         heads = self.units.parts.heads
         sliced = self.units.duty[self.units.of_part] > 0
-        stops = StopProfiles(self.inventory.site, state.format, sliced, live._own_stop[:, heads])
+        stops = StopProfiles(self.inventory.site, sliced, live._own_stop[:, heads])
         stops.inherit(state, self.number[heads], self.workload[heads], sliced)
         return stops
 

@@ -8,7 +8,6 @@ from wattlease.ledger.stops import stop_kind
 from wattlease.model.site import Site
 from wattlease.model.stop_curves import NO_FALL, StopMeasure
 
-FIRST_FORMAT = 3
 UNSAMPLED_FROM_FORMAT = 5
 NO_FREEZE = StopMeasure(left=1.0)
 """A freeze takes nothing from it."""
@@ -17,10 +16,8 @@ NO_FREEZE = StopMeasure(left=1.0)
 class StopProfiles:
     """Arguments have one element a job. `own` is not a number where nothing has been measured."""
 
-    def __init__(self, site: Site, format_in_use: int, sliced: Mask, own: Floats) -> None:
+    def __init__(self, site: Site, sliced: Mask, own: Floats) -> None:
         self._site = site
-        self._measurable = format_in_use >= FIRST_FORMAT
-        """Else no stop can be logged, and promises rest on a freeze's rating."""
         self.unknown: Mask = np.isnan(own[0])
         """By job: its stop has not been measured, so it counts only by its cap."""
         unmeasured = np.array([self.of(None, each).values for each in (False, True)]).T
@@ -49,7 +46,7 @@ class StopProfiles:
             return StopMeasure(measure.lag_s, measure.left, max(measure.overrun_s, 0.0))
         if sliced:
             return NO_FALL
-        return NO_FREEZE if self._measurable else StopMeasure()
+        return NO_FREEZE
 
     def stop_s(self, ahead_s: float) -> float:
         """The time to allow for stops: for the slowest that is of any use with this notice."""
