@@ -2,7 +2,7 @@
 
 Nothing is promised until every server is sure to cap itself again, so no bound needs to know.
 The exception is one that was declared dead. It is told on its return, and until then its cap does
-not count as working.
+not count as working. The log names such servers, so that a new leader knows too.
 """
 
 from dataclasses import dataclass
@@ -10,8 +10,9 @@ from datetime import timedelta
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Mask
 from wattlease.control.decisions import Decisions
+from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -35,6 +36,7 @@ def aftermath_s(inventory: Inventory) -> float:
 
 @dataclass(eq=False)
 class Maintainer:
+    allocations: Allocations
     server_table: ServerTable
     grants: Grants
     decisions: Decisions
@@ -46,8 +48,14 @@ class Maintainer:
         self._told_in = np.zeros(len(self.server_table.readings), np.uint64)
         """By server: the session of the agent that has confirmed the present record."""
         self._asked_at = np.full(len(self.server_table.readings), LONG_AGO)
+        index_of = self.allocations.inventory.site.index_of
+        logged = self.allocations.ledger.state.spared_until.items()
+        self._presumed = {index_of[name]: until for name, until in logged if name in index_of}
+        """By server that may have missed the end, and has not been heard from: until when."""
+        self.server_table.spared_at[list(self._presumed)] = NEVER
 
     def tick(self, snapshot: SiteSnapshot) -> None:
+        self._end_presumptions(snapshot)
         if (record := snapshot.allocations.maintenance) is None:
             if self._record is not None:
                 self._record, self._serial = None, self._serial + 1
@@ -62,6 +70,14 @@ class Maintainer:
             self.decisions.decide(self, MaintenanceOver(record))
             return
         self._tell(untold, 0.0 if record.ended else max(left_s, 0.0), snapshot)
+
+    def _end_presumptions(self, snapshot: SiteSnapshot) -> None:
+        table, over_at = self.server_table, snapshot.now - aftermath_s(snapshot.inventory)
+        for server, until in list(self._presumed.items()):
+            over = self.clock.lease_time(until) < over_at
+            if over or snapshot.responsive[server]:  # From here on its own reports say.
+                table.spared_at[server] = LONG_AGO if over else table.readings["heard"][server]
+                del self._presumed[server]
 
     def _tell(self, untold: Mask, left_s: float, snapshot: SiteSnapshot) -> None:
         due = untold & snapshot.responsive & (self._asked_at < snapshot.now - ASK_AGAIN_S)
