@@ -45,7 +45,7 @@ class FleetLedger:
     def _audit(self, record: Stamp, action: str, subject: str) -> None:
         if record.actor:
             line = AuditLine(record.at, record.actor, action, subject)
-            self._audit_record.add(line, record.format)
+            self._audit_record.add(line)
 
     def _agree(self, agreed: entries.SplitAgreed, record: FleetRecord) -> None:
         if agreed.terms:
