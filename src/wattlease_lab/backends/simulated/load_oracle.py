@@ -1,0 +1,91 @@
+"""Holds the load from which a drop would count to what the plant's jobs truly want.
+
+While an event holds a scope down its baseline stands still, and a new drop counts from that
+baseline less the load that has gone since. Both ways of getting that wrong are checked, each
+second, whether or not anybody asks for a drop.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats
+from wattlease.control.leader import Leader
+from wattlease.control.metering.baselines import FRESH_S, ended_since_w
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.site import Site
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.plant.plant import Plant
+
+EVERY_S = 1.0
+NEWS_S = 6.0
+"""The leader hears that a job has ended within this time, a failover included."""
+METER_SHARE = 0.025
+"""Of the baseline. A few servers' meters keep most of their bias and some of their noise."""
+
+
+class _Rank(NamedTuple):
+    """One job on one server. Its watts are beyond idle, at the top and the bottom of its swing."""
+
+    job: int
+    server: int
+    high_w: float
+    low_w: float
+    last_s: float
+
+
+class LoadOracle:
+    def __init__(self, site: Site, plant: Plant) -> None:
+        self._plant, self._names = plant, [server.name for server in site.servers]
+        self._ranks: dict[tuple[int, int], _Rank] = {}
+        self._seen_s = -np.inf
+        self.findings: list[Finding] = []
+        """The first breach."""
+
+    def looked(self, leader: Leader, snapshot: SiteSnapshot, now_s: float, beyond_w: float) -> None:
+        """`beyond_w` is what the site truly draws beside its servers."""
+        if now_s < self._seen_s + EVERY_S or snapshot.inventory.names != self._names:
+            return
+        self._follow_plant(now_s, snapshot.inventory.idle_w)
+        for scope in (*range(snapshot.inventory.halls), WHOLE_SITE):
+            for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
+                self.findings = self.findings or [Finding("load", f"scope {scope}: {problem}")]
+
+    def _follow_plant(self, now_s: float, idle_w: Floats) -> None:
+        self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.span_w()[1] - idle_w
+        for server in np.flatnonzero(load.jobs).tolist():
+            job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
+            self._ranks[job, server] = _Rank(job, server, high_w, 2 * mean_w - high_w, now_s)
+
+    def _check(
+        self, leader: Leader, snapshot: SiteSnapshot, scope: int, beyond_w: float
+    ) -> Iterator[str]:
+        history, inventory, at_s = leader.history, snapshot.inventory, snapshot.calendar_s
+        periods, baseline_w = history.baseline_periods(scope), history.baseline_w(scope)
+        age_s = at_s - periods[0].since.timestamp() if periods else 0.0
+        if baseline_w is None or age_s <= FRESH_S:
+            return
+        fallen_w, inside = ended_since_w(history, snapshot, scope, at_s), inventory.within(scope)
+        left_w = inventory.total(inventory.idle_w, scope) + beyond_w
+        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope)
+        for rank in self._ranks.values():
+            if inside[rank.server] and rank.last_s > self._seen_s - age_s - NEWS_S:
+                left_w += rank.high_w * self._may_count(rank, leader, snapshot)
+                gone_w += rank.high_w - rank.low_w * self._must_count(rank, leader)
+        if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
+            yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
+        if fallen_w > gone_w + METER_SHARE * baseline_w:
+            yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
+
+    def _may_count(self, rank: _Rank, leader: Leader, snapshot: SiteSnapshot) -> bool:
+        """It may still run for all that the leader can know, or may have been sent away."""
+        job = leader.ledger.state.jobs.get(rank.job)
+        unheard = rank.last_s > self._seen_s - NEWS_S or not snapshot.responsive[rank.server]
+        return unheard or (job is not None and not job.finished)
+
+    def _must_count(self, rank: _Rank, leader: Leader) -> bool:
+        job = leader.ledger.state.jobs.get(rank.job)
+        parked = job and job.state == "parked" and self._names[rank.server] in job.servers
+        return rank.last_s == self._seen_s or bool(parked)
