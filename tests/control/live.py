@@ -106,6 +106,10 @@ class LiveSite:
         name = f"probe-{self.world.t_s}"
         return self.event(name, 10, notice_s=DAY_S, hall=hall, drop_mw=0.001).fallen_mw
 
+    def load_w(self, scope=-1):
+        """Its baseline, less the load that the leader knows to have gone since."""
+        return self.leader.baselines.load_w(self.snapshot(), scope)
+
     def seconds(self, at):
         return (at - self.world.calendar(0)).total_seconds() + self.world.t_s
 

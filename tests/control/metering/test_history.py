@@ -3,6 +3,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
+from wattlease.control.metering.handover import follow, recent_power
 from wattlease.control.metering.history import History, Second
 from wattlease.replication.clock import CalendarClock
 
@@ -41,8 +42,8 @@ def test_a_successor_has_the_baseline_and_ignores_a_deposed_leader():
     leader, deposed, follower = History(2), History(2), History(2)
     feed(leader, 0, 20, 100.0, 100.0)
     feed(deposed, 0, 20, 1.0, 1.0)
-    follower.follow(leader.baseline_sync(5))
-    follower.follow(deposed.baseline_sync(4))
+    follow(follower, recent_power(leader, 5))
+    follow(follower, recent_power(deposed, 4))
     assert follower.baseline_w(-1) == pytest.approx(200)
 
 

@@ -13,7 +13,11 @@ from wattlease_lab.scenario.schema import JobGroup
 
 def lighter_mw(live):
     """With load that has only grown lighter, of which an answer counts what the jobs lack."""
-    return live.leader.history.load(-1).ended_w / 1e6
+    return (live.leader.history.baseline_w(-1) - live.load_w()) / 1e6
+
+
+def have_moved(live):
+    return any(job.why == "moved" for job in live.leader.ledger.state.jobs.values())
 
 
 def half_emptied_hall():
@@ -22,8 +26,8 @@ def half_emptied_hall():
     live = LiveSite(40, layout={"halls": 2}, jobs=jobs)
     live.event("e", 10, hold_s=20, notice_s=100, hall="0", drop_mw=0.02)
     live.wait(20)
-    assert live.leader.history.left
-    staying = np.flatnonzero(live.leader.allocations.checkpoint_gb[:20] > 1)
+    assert have_moved(live)
+    staying = np.flatnonzero(live.snapshot().allocations.checkpoint_gb[:20] > 1)
     return live, staying[:2]
 
 
@@ -64,7 +68,7 @@ def test_jobs_that_read_their_input_again_after_their_moves_are_no_fall_in_load(
     physics.load = lambda server, _, *more: load(server, replace(WORK, busy_w=1800), *more)
     live.event("e", 10, hold_s=20, notice_s=60, hall="0", drop_mw=0.02)
     live.wait(62)
-    assert live.leader.history.left
+    assert have_moved(live)
     assert live.fallen_mw(hall="0") < 0.001
 
 
@@ -256,7 +260,7 @@ def test_a_light_job_that_ends_in_a_failover_falls_only_once():
     draw_less(live, light)
     live.wait(15)
     jobs = [live.leader.allocations.job_on(server).id for server in light]
-    live.leader.power_recorder.note_demand = lambda *_, **__: None
+    live.leader.loads.advance = lambda *_: None
     live.ask_together([api.CancelJob(name) for name in jobs])
     live.wait(2)
     live.cluster.leader().kill()

@@ -30,7 +30,7 @@ def end(live, workload, count):
 
 
 def ended_w(live):
-    return live.leader.history.load(WHOLE_SITE).ended_w
+    return live.leader.history.baseline_w(WHOLE_SITE) - live.load_w()
 
 
 def test_light_jobs_take_only_their_own_draw_away():

@@ -288,7 +288,7 @@ def test_jobs_that_have_moved_out_of_a_hall_that_is_let_go_count_once(after_s):
     while history.held[0]:
         live.wait(0.1)
     live.wait(2)
-    assert history.load(0).power_w / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)
+    assert live.load_w(0) / 1e6 == pytest.approx(live.status().halls[0].power_mw, rel=0.01)
 
 
 def test_a_booking_is_kept_though_every_controller_restarted_in_an_event():

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.history import History
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
@@ -40,6 +41,7 @@ class Throughput:
     allocations: Allocations
     server_table: ServerTable
     history: History
+    loads: LoadKeeper
 
     def __post_init__(self) -> None:
         self._placed = np.zeros(0, int)
@@ -99,8 +101,7 @@ class Throughput:
         """
         idle_w, draws = self.inventory.idle_w[servers], snapshot.likely
         stray_w = snapshot.estimate_w[servers] - idle_w
-        if (counted_w := self.history.counted_w) is not None:
-            stray_w = np.maximum(stray_w, counted_w[1][servers])
+        stray_w = np.maximum(stray_w, self.loads.beyond_idle_w(servers))
         stray = snapshot.allocations.unregistered[servers]
         slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[servers]]
         spans_w = (

@@ -8,7 +8,7 @@ import numpy as np
 
 from wattlease.control.bounds.allowances import Risks
 from wattlease.control.leader import Leader
-from wattlease.control.metering.baselines import baseline_range_w, ended_since_w, too_unsure
+from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.floor_cache import most_w
@@ -55,12 +55,12 @@ class Outlooks:
             msgspec.json.encode([(name, it.held, it.withdrawn) for name, it in shares.items()])
         )
         baseline_w = status.baseline_mw * 1e6
-        fallen_w = ended_since_w(leader.history, view, WHOLE_SITE, at.timestamp())
+        fallen_w = leader.baselines.fallen_w(view, WHOLE_SITE, at.timestamp())
         unsure = too_unsure(
             view,
             WHOLE_SITE,
             baseline_w,
-            baseline_range_w(leader.history, view, WHOLE_SITE, baseline_w),
+            leader.baselines.range_w(view, WHOLE_SITE, baseline_w),
         )
         return SiteOutlook(
             place=place,

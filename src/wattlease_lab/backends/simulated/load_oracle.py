@@ -12,7 +12,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.leader import Leader
-from wattlease.control.metering.baselines import FRESH_S, ended_since_w
+from wattlease.control.metering.baselines import FRESH_S
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
@@ -33,6 +33,8 @@ class _Rank(NamedTuple):
     server: int
     high_w: float
     low_w: float
+    drawn_w: float
+    first_s: float
     last_s: float
 
 
@@ -41,6 +43,8 @@ class LoadOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
         self._seen_s = -np.inf
+        self._terms_s: dict[int, float] = {}
+        """When each leader was first seen."""
         self.findings: list[Finding] = []
         """The first breach."""
 
@@ -48,6 +52,7 @@ class LoadOracle:
         """`beyond_w` is what the site truly draws beside its servers."""
         if now_s < self._seen_s + EVERY_S or snapshot.inventory.names != self._names:
             return
+        self._terms_s.setdefault(leader.term, now_s)
         self._follow_plant(now_s, snapshot.inventory.idle_w)
         for scope in (*range(snapshot.inventory.halls), WHOLE_SITE):
             for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
@@ -57,7 +62,9 @@ class LoadOracle:
         self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.span_w()[1] - idle_w
         for server in np.flatnonzero(load.jobs).tolist():
             job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
-            self._ranks[job, server] = _Rank(job, server, high_w, 2 * mean_w - high_w, now_s)
+            first_s = known.first_s if (known := self._ranks.get((job, server))) else now_s
+            watts = high_w, 2 * mean_w - high_w, 2 * mean_w - high_w - load.lacking_w[server]
+            self._ranks[job, server] = _Rank(job, server, *watts, first_s, now_s)
 
     def _check(
         self, leader: Leader, snapshot: SiteSnapshot, scope: int, beyond_w: float
@@ -67,17 +74,39 @@ class LoadOracle:
         age_s = at_s - periods[0].since.timestamp() if periods else 0.0
         if baseline_w is None or age_s <= FRESH_S:
             return
-        fallen_w, inside = ended_since_w(history, snapshot, scope, at_s), inventory.within(scope)
-        left_w = inventory.total(inventory.idle_w, scope) + beyond_w
-        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope)
-        for rank in self._ranks.values():
-            if inside[rank.server] and rank.last_s > self._seen_s - age_s - NEWS_S:
-                left_w += rank.high_w * self._may_count(rank, leader, snapshot)
-                gone_w += rank.high_w - rank.low_w * self._must_count(rank, leader)
+        inside, since_s = inventory.within(scope), self._seen_s - age_s
+        ranks = [
+            x for x in self._ranks.values() if inside[x.server] and x.last_s > since_s - NEWS_S
+        ]
+        # A baseline is what the meter read. Checkpoints that were being written stay in it.
+        rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
+        rest_w = max(rest_w, baseline_w - sum(x.high_w for x in ranks if x.first_s <= since_s))
+        left_w = rest_w + self._unlaunched_w(snapshot, scope)
+        left_w += sum(x.high_w for x in ranks if self._may_count(x, leader, snapshot))
+        # A leader that falls as a hold begins may not log what its jobs drew before that.
+        held_s = self._seen_s - (at_s - periods[-1].until.timestamp())
+        unlogged = any(abs(each_s - held_s) < NEWS_S for each_s in self._terms_s.values())
+        staying = (x for x in ranks if self._must_count(x, leader))
+        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope) + sum(
+            x.high_w for x in ranks
+        )
+        gone_w -= sum(x.drawn_w if unlogged else x.low_w for x in staying)
+        fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
         if fallen_w > gone_w + METER_SHARE * baseline_w:
             yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
+
+    def _unlaunched_w(self, snapshot: SiteSnapshot, scope: int) -> float:
+        """Of jobs that are placed and not yet in the plant: what they drew before, if they ran."""
+        inventory, number = snapshot.inventory, snapshot.allocations.number
+        ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
+        placed = np.flatnonzero((number > 0) & inventory.within(scope)).tolist()
+        return sum(
+            ran_w.get(number[server], float(inventory.peak_w[server] - inventory.idle_w[server]))
+            for server in placed
+            if (number[server], server) not in self._ranks
+        )
 
     def _may_count(self, rank: _Rank, leader: Leader, snapshot: SiteSnapshot) -> bool:
         """It may still run for all that the leader can know, or may have been sent away."""

@@ -1,0 +1,139 @@
+"""What a server's reading says of its load.
+
+A reading gives an interval. A job that swings by a tenth and reads 5,500 W has a mean between
+5,000 and 6,111 W. If a cap holds it back, the interval has no upper end, and if it is paused or
+silent there is none at all. A server's figure moves only as far as it must to lie in the interval.
+So it finds the mean within one swing and then stays still, and no cap or pause can lower it.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from wattlease.control.arrays import (
+    LONG_AGO,
+    NEVER,
+    Floats,
+    Ints,
+    Mask,
+    between,
+    excess,
+    pick,
+    select,
+)
+from wattlease.control.load.table import LoadTable
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import Phase
+
+SMOOTHING_S = 3.0
+"""A figure goes 63% of its way in this time: one odd reading moves it little, and a lasting change
+shows within the 10 s of a baseline."""
+NOISE = 0.05
+"""One reading can be off by this share."""
+UNDER_CAP = 0.9
+"""Hardware may hold a job somewhat under its cap. Below this share of it, no cap is at work."""
+SUDDEN = 4.0
+"""No log says when stray load starts or ends. A change by this factor is taken to be one."""
+
+
+def after_readings(
+    table: LoadTable, snapshot: SiteSnapshot, held: Mask, elapsed_s: float
+) -> LoadTable:
+    """`table` must be following this snapshot. `held` says which halls are held down."""
+    idle_w, stray = snapshot.inventory.idle_w, table.number == 0
+    at_work = _at_work(snapshot)
+    free = _unrestrained(snapshot, at_work)
+    shown_w = excess(snapshot.estimate_w - idle_w)
+    low_w, high_w = _interval_w(snapshot)
+    load_w = _with_guesses_w(table, snapshot, shown_w, held)
+
+    warming = table.warming_until > snapshot.now
+    warming &= held.any() & ~(free & (high_w > (1 - NOISE) * load_w))
+    free &= ~warming
+    afresh = free & ~table.read
+    if held.any():
+        started, ended = free & (shown_w > SUDDEN * load_w), load_w > SUDDEN * shown_w
+        afresh |= stray & snapshot.controlled & (started | ended)
+
+    outgrown = at_work & ~free & (low_w > load_w + NOISE * snapshot.estimate_w)
+    allowed_w = between(load_w, low_w * free, select(free, high_w, NEVER))
+    load_w = load_w + (allowed_w - load_w) * -float(np.expm1(-elapsed_s / SMOOTHING_S))
+    if afresh.any():
+        load_w = select(afresh, _first_figures_w(snapshot, low_w, shown_w, high_w), load_w)
+    load_w[outgrown] = low_w[outgrown]
+    # One that is right at its cap, or has never been let run, wants more than it has shown.
+    stifled = outgrown & (snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w)
+    if held.any():
+        stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
+    if len(at := np.flatnonzero(stifled & ~stray)):
+        load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
+    load_w *= ~stray | snapshot.allocations.unregistered | snapshot.silent
+    until = select(warming, table.warming_until, LONG_AGO)
+    return replace(
+        table, load_w=load_w, read=(table.read | free) & (load_w > 0), warming_until=until
+    )
+
+
+def _at_work(snapshot: SiteSnapshot) -> Mask:
+    """The servers whose readings are of a running job, and hold no writing of a checkpoint."""
+    running = snapshot.current & (snapshot.phase == Phase.RUNNING) & snapshot.running & snapshot.run
+    busy = (running & snapshot.staying) | snapshot.allocations.unregistered
+    return busy & snapshot.controlled & snapshot.verified
+
+
+def _unrestrained(snapshot: SiteSnapshot, at_work: Mask) -> Mask:
+    """Those of them that draw all that they want. A unit goes at the pace of its slowest server."""
+    unsettled_s = snapshot.ratings.cap_check_s + snapshot.inventory.site.timing.renew_s
+    if snapshot.now < snapshot.envelope.server_table.since + unsettled_s:
+        return np.zeros_like(at_work)  # The last leader may only just have let any of them go.
+    cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
+    loose = (cap_w + 1 > snapshot.draws.high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
+    return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
+
+
+def _interval_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
+    """Each server's mean beyond idle, if it was read at the top of its swing or at the bottom."""
+    swing = pick(snapshot.profiles.swing.astype(np.float32), snapshot.allocations.workload)
+    reading_w, inventory = snapshot.estimate_w, snapshot.inventory
+    high_w = np.minimum(reading_w / (1 - swing + 1e-6), inventory.peak_w)
+    return excess(reading_w / (1 + swing) - inventory.idle_w), excess(high_w - inventory.idle_w)
+
+
+def _with_guesses_w(
+    table: LoadTable, snapshot: SiteSnapshot, shown_w: Floats, held: Mask
+) -> Floats:
+    """The table's figures, with something for servers that this leader has never read at ease.
+
+    No guess is a declared draw: a job that overstates its own would make a drop look larger.
+    """
+    load_w, inventory = table.load_w.copy(), snapshot.inventory
+    # An agent remembers what its job drew with no cap, whoever led then.
+    at = np.flatnonzero(snapshot.measured & (load_w == 0))
+    wanted_w = snapshot.envelope.server_table.readings["want_w"][at]
+    load_w[at] = excess(wanted_w - inventory.idle_w[at])
+    at = np.flatnonzero(snapshot.has_job & (load_w == 0))
+    metered = snapshot.envelope.metered[at] & snapshot.running[at]
+    # What a free hall's baseline guesses must be here too, or it could end unnoticed.
+    guessed = (snapshot.silent[at] | snapshot.draws.blind[at]) & ~held[inventory.hall[at]]
+    load_w[at] = shown_w[at] * (metered | guessed)
+    return load_w
+
+
+def _first_figures_w(
+    snapshot: SiteSnapshot, low_w: Floats, shown_w: Floats, high_w: Floats
+) -> Floats:
+    """The draw that the planner expects, if the first reading allows it, and else that reading."""
+    likely, noise_w = snapshot.likely, NOISE * snapshot.estimate_w
+    expected_w = (likely.low_w + likely.high_w) / 2 - snapshot.inventory.idle_w
+    nearest_w = between(expected_w, low_w, high_w)
+    return select(np.abs(nearest_w - expected_w) < noise_w, nearest_w, shown_w)
+
+
+def _usual_w(table: LoadTable, snapshot: SiteSnapshot, servers: Ints) -> Floats:
+    """What other jobs of these servers' workloads have been read to draw, or 0 if none has."""
+    workload, usual_w = snapshot.allocations.workload, np.zeros(len(servers))
+    for kind in np.unique(workload[servers]).tolist():
+        others_w = table.load_w[table.read & (workload == kind)]
+        last_w = table.last_seen_w.get(snapshot.inventory.site.workloads[kind].name, 0.0)
+        usual_w[workload[servers] == kind] = np.median(others_w) if len(others_w) else last_w
+    return usual_w

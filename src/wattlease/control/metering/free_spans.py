@@ -1,0 +1,93 @@
+"""One scope's readings from the times when no event held it down. Its baseline is their mean."""
+
+from collections import deque
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple
+
+from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.limits import BASELINE_S
+from wattlease.ledger.loads import FreeSpan
+from wattlease.model.views import Period
+
+KEPT_SPANS = 1000
+SPARE_S = 2.0
+"""A request may have been sent this long before a successor takes it."""
+JOINED_S = 0.01
+
+
+class FreeMean(NamedTuple):
+    """The means of `FreeSpan`'s figures over a baseline's ten seconds."""
+
+    power_w: float
+    load_w: float
+    under_w: float
+    over_w: float
+
+
+class FreeSpans:
+    def __init__(self) -> None:
+        self._spans = deque[FreeSpan](maxlen=KEPT_SPANS)
+
+    @property
+    def last_s(self) -> float:
+        return self._spans[-1].end_s if self._spans else -NEVER
+
+    def append(self, span: FreeSpan) -> None:
+        self._spans.append(span)
+
+    def adopt(self, newest: list[FreeSpan]) -> None:
+        """Take another controller's word from the first of these on. Older spans stay."""
+        while self._spans and newest and self.last_s >= newest[0].end_s:
+            self._spans.pop()
+        self._spans.extend(newest)
+
+    def forget_since(self, calendar_s: float) -> None:
+        while len(self._spans) > 1 and self.last_s > calendar_s:
+            self._spans.pop()
+
+    def newest(self, before_s: float = NEVER) -> list[FreeSpan]:
+        """Oldest first, from a little over a baseline's worth before a calendar time."""
+        taken, covered_s = [], 0.0
+        for span in reversed(self._spans):
+            taken.append(span)
+            covered_s += span.length_s * (span.end_s <= before_s)
+            if covered_s > BASELINE_S + SPARE_S:
+                break
+        return taken[::-1]
+
+    def mean(self, before_s: float = NEVER) -> FreeMean | None:
+        """Of the last ten free seconds before a time. The oldest span stands for any that lack."""
+        sums_j, left_s, figures_w = [0.0] * len(FreeMean._fields), BASELINE_S, None
+        for span in reversed(self._spans):
+            figures_w = span.power_w, span.load_w, span.under_w, span.over_w
+            if (part_s := min(_part_before_s(span, before_s), left_s)) > 0:
+                sums_j = [j + w * part_s for j, w in zip(sums_j, figures_w, strict=True)]
+                if (left_s := left_s - part_s) <= 0:
+                    return FreeMean(*(j / BASELINE_S for j in sums_j))
+        if figures_w is None:
+            return None
+        pairs = zip(sums_j, figures_w, strict=True)
+        return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
+
+    def periods(self, before_s: float = NEVER) -> list[Period]:
+        """Which seconds those are, oldest first: more than one run if an event lies between."""
+        if not (spans := self.newest(before_s)[::-1]):
+            return []
+        reach_s = np.cumsum([_part_before_s(span, before_s) for span in spans]).clip(max=BASELINE_S)
+        counted = np.array([astuple(span)[:3] for span in spans]).T
+        counted[0], counted[1] = counted[0].clip(max=before_s), np.diff(reach_s, prepend=0.0)
+        ends_s, lengths_s, _ = counted = counted[:, counted[1] > 0][:, ::-1]
+        breaks = np.flatnonzero(np.diff(ends_s) > lengths_s[1:] + JOINED_S) + 1
+        return [_period(*run) for run in np.split(counted, breaks, axis=1) if run.size]
+
+
+def _part_before_s(span: FreeSpan, before_s: float) -> float:
+    return min(max(before_s - (span.end_s - span.length_s), 0.0), span.length_s)
+
+
+def _period(ends_s: Floats, lengths_s: Floats, power_w: Floats) -> Period:
+    since, until = (datetime.fromtimestamp(s, UTC) for s in (ends_s[0] - lengths_s[0], ends_s[-1]))
+    return Period(since, until, float(np.average(power_w, weights=lengths_s)) / 1e6)

@@ -1,0 +1,108 @@
+"""Which halls events hold down, and logging what a new leader would need to know of them."""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Mask
+from wattlease.control.limits import Limit
+from wattlease.control.metering.history import History
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.loads import LoggedHolds
+from wattlease.ledger.state import Ledger
+from wattlease.model.timing import LeaseTime
+
+RECOVERED = 0.001
+"""A hall is back once the rises still wanted are under this share of its power."""
+MAX_RECOVERY_S = 1200.0
+
+
+class HallHolds:
+    """A hall is held from when anything is done for an event until its power has come back."""
+
+    def __init__(
+        self,
+        inventory: Inventory,
+        ledger: Ledger,
+        history: History,
+        commitments: Commitments,
+        now: LeaseTime,
+    ) -> None:
+        self._inventory, self._ledger = inventory, ledger
+        self._history, self._commitments = history, commitments
+        self._settle_s = inventory.site.ratings.cap_check_s + inventory.site.timing.renew_s
+        """From a last raise until readings show its whole effect."""
+        self._limited_at = np.full(inventory.halls, now)
+        self._busy_at = self._limited_at.copy()
+        self._last_held_token = ledger.state.last_token
+        self._take_over(now)
+
+    def mark(
+        self, snapshot: SiteSnapshot, acting: list[Limit], holding: Mask, waiting_w: Floats
+    ) -> bool:
+        """Bring `History.held` up to date. True if followers need to know at once.
+
+        The governor is `holding` these halls down, and has yet to give each server `waiting_w`.
+        """
+        history, now = self._history, snapshot.now
+        # Faults may be doing an event's work for it, and those seconds are not free either.
+        deep = [x for x in self._commitments.begun(now) if x.target_w < x.baseline_w]
+        scopes = {limit.scope for limit in (*acting, *deep)}
+        limited = holding | [bool({hall, WHOLE_SITE} & scopes) for hall in range(len(holding))]
+        begins, was_acting = bool((limited & ~history.held).any()), history.acting
+        if limited.any():
+            self._last_held_token = self._ledger.state.last_token
+            self._limited_at[limited] = self._busy_at[limited] = now
+        if (history.held & ~limited).any():
+            self._busy_at[self._coming_back(snapshot, waiting_w)] = now
+        unsettled = now - self._busy_at <= self._settle_s
+        history.held = limited | (
+            history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
+        )
+        unlogged = not self._commitments.memory.is_logged
+        early = (x for x in acting if now < x.start and x.scope != WHOLE_SITE)
+        history.acting = sorted({(limit.id, limit.revision) for limit in early if unlogged})
+        return begins or history.acting != was_acting
+
+    def unlogged(self) -> LoggedHolds | None:
+        """The holds as they stand, unless the log has them so."""
+        history, logged = self._history, self._ledger.state.loads.holds
+        names = self._inventory.site.halls
+        free = {names[hall]: history.free[hall] for hall in np.flatnonzero(history.held).tolist()}
+        last_s = {name: spans.last_s for name, spans in free.items()}
+        logged_s = {name: x[-1].end_s if x else -np.inf for name, x in logged.halls.items()}
+        if last_s == logged_s:
+            return None
+        site = history.free[WHOLE_SITE].newest() if free else []
+        return LoggedHolds({name: x.newest() for name, x in free.items()}, site)
+
+    def _take_over(self, now: LeaseTime) -> None:
+        history, commitments, state = self._history, self._commitments, self._ledger.state
+        logged = state.loads.holds
+        # To let such a hall go would leave the moved jobs out of the load at the event's start.
+        for name, revision in history.acting:
+            if any(limit.revision == revision for limit in commitments.of(name)):
+                commitments.act_for(name)
+        if not (history.held.any() or commitments.acting or commitments.begun(now)):
+            return  # Any hold in the log ended while there was no leader, perhaps long ago.
+        index_of = self._inventory.hall_index
+        by_scope = {index_of[name]: x for name, x in logged.halls.items() if name in index_of}
+        history.held[list(by_scope)] = True
+        for scope, spans in (*by_scope.items(), (WHOLE_SITE, logged.site)):
+            if spans and history.free[scope].last_s < spans[-1].end_s:
+                history.free[scope].adopt(spans)
+
+    def _coming_back(self, snapshot: SiteSnapshot, waiting_w: Floats) -> Mask:
+        """The halls that wait for raises, for servers to boot, or for parked jobs."""
+        inventory, allocations = self._inventory, snapshot.allocations
+        # Jobs that have started since are no part of coming back, and may never stop coming.
+        were_held = (allocations.token <= self._last_held_token) | allocations.unparked
+        wanted_w = inventory.by_hall(waiting_w * were_held)
+        halls = wanted_w > RECOVERED * inventory.by_hall(snapshot.estimate_w)
+        halls[inventory.hall[snapshot.returning]] = True
+        for job in allocations.interrupted.values() if self._ledger.job_counts["parked"] else ():
+            home = inventory.site.index_of.get(job.servers[0])
+            if job.state == "parked" and home is not None:
+                halls[inventory.hall[home]] = True
+        return halls
