@@ -12,6 +12,10 @@ SILENT_SHARE = 0.05
 """The fault budget: this share of all servers may be cut off."""
 
 
+SHARE_PREFIX = "fleet:"
+"""At a site, the ids of the events that make up its shares of a fleet's events begin so."""
+
+
 def safe_cap_w(kind: ServerType) -> float:
     return kind.min_cap_w if kind.safe_cap_w is None else kind.safe_cap_w
 

@@ -22,19 +22,19 @@ def steepest_rise(
 
     With `site`, it is that of one site of a fleet.
     """
-    boot_w = terms.boot_w if site is None else terms.sites[site].boot_w
+    own = terms if site is None else terms.sites[site]
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w(site))
-    for server in {gap.server for gap in terms.gaps}:
+    for server in {gap.server for gap in own.gaps}:
         excused_w = np.zeros_like(rise_w)
-        for gap in (gap for gap in terms.gaps if gap.server == server):
+        for gap in (gap for gap in own.gaps if gap.server == server):
             span = slice(*t_s.searchsorted([gap.t_s, gap.t_s + FIRST_BEATS_S]))
             excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
         rise_w -= excused_w
     for fault in record.lines(FaultLine):
         if fault.kind == "crash" and fault.phase == "end" and site in (None, fault.site):
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
-            rise_w[booting] -= boot_w * len(fault.names)
+            rise_w[booting] -= own.boot_w * len(fault.names)
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
 

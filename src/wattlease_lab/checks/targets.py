@@ -41,7 +41,7 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     for event in exchanges(record.history):
         if event.accepted:
             yield from _check_stated_target(event)
-            yield from _check_answer_time(event)
+            yield from check_answer_time(event)
             if len(window(record.meter, event)):
                 yield from _check_window(record.meter, event)
 
@@ -56,7 +56,7 @@ def _check_stated_target(event: Exchange) -> Iterator[Finding]:
         )
 
 
-def _check_answer_time(event: Exchange) -> Iterator[Finding]:
+def check_answer_time(event: Exchange) -> Iterator[Finding]:
     if (late_s := event.answer.t_s - event.due_s) > 0:
         yield Finding("deadline", f"{event.sent.id}: accepted {late_s:.2f} s after its deadline")
 

@@ -45,14 +45,19 @@ def command(
 
     if (scenario_file is None) == (random is None):
         fail("give either a scenario file or --random SEED")
-    scenario = read_scenario(scenario_file or _draw(random or 0, out))
+    scenario = read_site_or_fleet(scenario_file or _draw(random or 0, out))
     if seed is not None:
         scenario = replace(scenario, seed=seed)
 
     from wattlease_lab.backends.local.cluster import Options
+    from wattlease_lab.backends.local.fleet_run import run_fleet_drill
     from wattlease_lab.backends.local.run import run_drill
+    from wattlease_lab.scenario.fleets import FleetScenario
 
-    conclude(run_locally(run_drill(scenario, out, Options(agents_per_process))), output)
+    options = Options(agents_per_process)
+    if isinstance(scenario, FleetScenario):
+        conclude(run_locally(run_fleet_drill(scenario, out, options)), output)
+    conclude(run_locally(run_drill(scenario, out, options)), output)
 
 
 def _draw(seed: int, out: Path) -> Path:

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from wattlease.cli.terminal import Exit, Format, fail
-from wattlease_lab.cli.drill import AgentsOption, conclude, read_scenario, run_locally
+from wattlease_lab.cli.drill import AgentsOption, conclude, read_site_or_fleet, run_locally
 
 app = typer.Typer(help="Run a drill on separate machines.", no_args_is_help=True)
 
@@ -48,14 +48,20 @@ def prepare(
 
     from wattlease_lab.backends.local.blueprint import default_agents_per_process
     from wattlease_lab.backends.multihost import prepared
+    from wattlease_lab.backends.multihost.fleet_layout import FleetLayout
+    from wattlease_lab.backends.multihost.fleet_prepared import prepare_fleet
     from wattlease_lab.backends.multihost.layout import MachineLayout, read_toml
+    from wattlease_lab.scenario.fleets import FleetScenario
 
-    scenario = read_scenario(scenario_file)
+    scenario = read_site_or_fleet(scenario_file)
     if seed is not None:
         scenario = replace(scenario, seed=seed)
     packing = agents_per_process or default_agents_per_process(scenario.servers)
     with _explained():
-        prepared.prepare(scenario, read_toml(machines_file, MachineLayout), packing, out)
+        if isinstance(scenario, FleetScenario):
+            prepare_fleet(scenario, read_toml(machines_file, FleetLayout), packing, out)
+        else:
+            prepared.prepare(scenario, read_toml(machines_file, MachineLayout), packing, out)
 
 
 @app.command()
@@ -70,11 +76,15 @@ def machine(
     ] = False,
 ) -> None:
     """Run this machine's daemons and halls, and its share of the faults, to the scenario's end."""
+    from wattlease_lab.backends.multihost.fleet_machine import run_fleet_machine
+    from wattlease_lab.backends.multihost.fleet_prepared import PreparedFleet, open_prepared
     from wattlease_lab.backends.multihost.machine import run_machine
-    from wattlease_lab.backends.multihost.prepared import Prepared
 
     with _explained():
-        run_locally(run_machine(Prepared(folder), name, data, out, start, init=init))
+        if isinstance(prepared := open_prepared(folder), PreparedFleet):
+            run_locally(run_fleet_machine(prepared, name, data, out, start, init=init))
+        else:
+            run_locally(run_machine(prepared, name, data, out, start, init=init))
 
 
 @app.command()
@@ -87,11 +97,14 @@ def clients(
     ] = None,
 ) -> None:
     """Send the scenario's events and jobs, and read the status from every controller."""
-    from wattlease_lab.backends.multihost.clients import run_clients
-    from wattlease_lab.backends.multihost.prepared import Prepared
+    from wattlease_lab.backends.multihost.clients import run_clients, run_fleet_clients
+    from wattlease_lab.backends.multihost.fleet_prepared import PreparedFleet, open_prepared
 
     with _explained():
-        run_locally(run_clients(Prepared(folder), out, start, move_every_s))
+        if isinstance(prepared := open_prepared(folder), PreparedFleet):
+            run_locally(run_fleet_clients(prepared, out, start, move_every_s))
+        else:
+            run_locally(run_clients(prepared, out, start, move_every_s))
 
 
 @app.command()
@@ -105,12 +118,18 @@ def judge(
     output: Annotated[Format, typer.Option("--format", help="json is figures.json.")] = Format.TEXT,
 ) -> None:
     """Merge the records, and check the result against every promise."""
+    from wattlease_lab.backends.multihost.fleet_prepared import PreparedFleet, open_prepared
+    from wattlease_lab.backends.multihost.fleet_verdict import judge_fleet_records
     from wattlease_lab.backends.multihost.layout import read_toml
     from wattlease_lab.backends.multihost.outside import Outside
-    from wattlease_lab.backends.multihost.prepared import Prepared
     from wattlease_lab.backends.multihost.verdict import judge_records
 
     with _explained():
         outside = Outside() if faults is None else read_toml(faults, Outside)
-        result = judge_records(Prepared(folder), records, outside, out)
+        if not isinstance(prepared := open_prepared(folder), PreparedFleet):
+            result = judge_records(prepared, records, outside, out)
+        elif outside.faults:
+            fail("--faults is for a single site: give a fleet's faults in its scenario")
+        else:
+            result = judge_fleet_records(prepared, records, out)
     conclude(result, output)

@@ -19,6 +19,8 @@ from wattlease_lab.driver.status_reads import StatusReads
 
 READS_PER_S = 12
 """Enough for five to be answered with two of five controllers down."""
+SITE_READS_PER_S = 4
+"""Of each site of a fleet. Those reads only tell whether it is steady, and who leads it."""
 READ_TIMEOUT_S = 3.0
 START_S = 180.0
 """Allowed for a site to become steady, on top of three times its ramp up from the safe caps."""

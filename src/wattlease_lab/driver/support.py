@@ -20,7 +20,6 @@ def require_supported(scenario: Scenario | FleetScenario) -> None:
 
 def _lacking(scenario: Scenario | FleetScenario) -> Iterator[str]:
     if isinstance(scenario, FleetScenario):
-        yield "fleets ([[sites]])"
         for site in scenario.sites:
             yield from _lacking(site.template)
         return

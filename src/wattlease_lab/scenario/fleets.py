@@ -66,6 +66,11 @@ class FleetScenario(Struct, frozen=True):
         """Those on the fleet's controllers, and on their links to the sites."""
         return tuple(fault for fault in self.faults if fault.target in ("link", *FLEET_TARGETS))
 
+    @property
+    def round_trips_s(self) -> dict[str, float]:
+        """By the name of each site."""
+        return {site_name(n): each.round_trip_ms / 1000 for n, each in enumerate(self.sites)}
+
     def site(self, number: int) -> Scenario:
         """One site, with a seed of its own, and the events and faults that are inside it.
 

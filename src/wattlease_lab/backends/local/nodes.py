@@ -24,7 +24,10 @@ class _State(NamedTuple):
 class Nodes:
     """Faults may overlap on a node, so its state is worked out afresh from all of them."""
 
-    def __init__(self, blueprint: Blueprint, panel: Panel, launcher: Helper, plant: Helper) -> None:
+    def __init__(
+        self, blueprint: Blueprint, panel: Panel, launcher: Helper, plant: Helper | None
+    ) -> None:
+        """A fleet's own controllers have no plant."""
         self._blueprint, self._panel = blueprint, panel
         self._launcher, self._plant = launcher, plant
         self._index_of = blueprint.site.index_of
@@ -71,6 +74,8 @@ class Nodes:
             await self._apply(servers[server].name for server, _ in changes)
 
     def _wanted(self, name: str) -> dict[Unit, _State]:
+        if name in self._blueprint.round_trips_s:
+            return {}  # A link is no process.
         kinds = set(self.faults.get(name, ()))
         state = _State(not kinds & _DEADLY and name not in self._off, "pause" in kinds)
         if name not in self._index_of:
@@ -120,4 +125,5 @@ class Nodes:
             return set(servers(name for name, kinds in self.faults.items() if kind in kinds))
 
         conditions = Conditions(list(self.faults), under("cut"), under("crash"), servers(died))
-        await self._plant.ask(conditions, list[int])
+        if self._plant:
+            await self._plant.ask(conditions, list[int])

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from wattlease.client.blocking import Client
 from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_cluster
 from wattlease_lab.driver.readers import Readers
+from wattlease_lab.scenario.fleets import FleetScenario, load_site_or_fleet
 from wattlease_lab.scenario.genesis import Genesis
 from wattlease_lab.scenario.schema import FaultKind, Scenario, load
 
@@ -22,6 +23,11 @@ Value = TypeVar("Value")
 def small_scenario(name: str = "small") -> Scenario:
     """One that is installed with the package: `small` or `demo`."""
     return load(Path(str(files("wattlease_lab.scenario"))) / f"{name}.toml")
+
+
+def small_fleet() -> Scenario | FleetScenario:
+    """Three sites like `small`."""
+    return load_site_or_fleet(Path(str(files("wattlease_lab.scenario"))) / "trio.toml")
 
 
 @asynccontextmanager

@@ -11,6 +11,7 @@ from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.promised import SHARE_PREFIX
 
 OUTAGE_S = 1.5
 """Terms follow the calendar's whole seconds, and no operator is quicker than this."""
@@ -87,4 +88,6 @@ def _promised(state: State) -> object:
         number: job.state in _ENDS or (job.state == "stopping" and job.then in _ENDS)
         for number, job in state.jobs.items()
     }
-    return state.events, ending, state.service, state.asleep
+    # A fleet sends its shares again, so a backup need not have them.
+    events = {name: x for name, x in state.events.items() if not name.startswith(SHARE_PREFIX)}
+    return events, ending, state.service, state.asleep

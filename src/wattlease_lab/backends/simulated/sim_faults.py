@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 from itertools import product
+from random import Random
 
 import msgspec
 
@@ -23,6 +24,17 @@ from wattlease_lab.scenario.schema import Target
 
 _RESTART_S = 0.05
 _decode = msgspec.msgpack.Decoder(entries.Record).decode
+
+
+def draw_weather(rng: Random, node: str | None) -> NetworkConditions:
+    return NetworkConditions(
+        loss=rng.choice((0, 0.02, 0.1, 0.3, 0.6)),
+        delay_s=rng.choice((0, 0.01, 0.05, 0.3, 2)),
+        repeat=rng.choice((0, 0.05, 0.5)),
+        straggle=rng.choice((0, 0.02, 0.2)),
+        straggle_s=rng.choice((0.5, 3, 12)),
+        node=node,
+    )
 
 
 class SimFaults:
@@ -83,15 +95,7 @@ class SimFaults:
         return choice(nodes)
 
     def _conditions(self, for_s: float, node: str | None = None) -> None:
-        choice = self._rng.choice
-        conditions = NetworkConditions(
-            loss=choice((0, 0.02, 0.1, 0.3, 0.6)),
-            delay_s=choice((0, 0.01, 0.05, 0.3, 2)),
-            repeat=choice((0, 0.05, 0.5)),
-            straggle=choice((0, 0.02, 0.2)),
-            straggle_s=choice((0.5, 3, 12)),
-            node=node,
-        )
+        conditions = draw_weather(self._rng, node)
         self._world.note("mishap", repr(conditions))
         self._brew(conditions, for_s)
 

@@ -7,8 +7,13 @@ from functools import partial
 from msgspec import Struct
 
 from wattlease_lab.backends.simulated.extra_reads import play_twice
+from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
+from wattlease_lab.backends.simulated.fleet.run import FleetRun
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Outcome, Run
+
+Draw = Callable[[int], SimPlan | FleetPlan]
+"""Gives the plan of a seed."""
 
 
 class Totals(Struct):
@@ -47,13 +52,13 @@ class Totals(Struct):
             self.moved_or_parked += figures.stops.get("moved", 0) + figures.stops.get("parked", 0)
 
 
-def _play(draw: Callable[[int], SimPlan], extra_reads: bool, seed: int) -> Outcome:
-    return play_twice(draw(seed)) if extra_reads else Run(draw(seed)).play()
+def _play(draw: Draw, extra_reads: bool, seed: int) -> Outcome:
+    if isinstance(plan := draw(seed), FleetPlan):
+        return FleetRun(plan).play()
+    return play_twice(plan) if extra_reads else Run(plan).play()
 
 
-def sweep(
-    draw: Callable[[int], SimPlan], seeds: range, jobs: int, extra_reads: bool = False
-) -> Iterator[Outcome]:
+def sweep(draw: Draw, seeds: range, jobs: int, extra_reads: bool = False) -> Iterator[Outcome]:
     """In the order of the seeds."""
     pool = ProcessPoolExecutor(jobs)
     try:

@@ -262,6 +262,10 @@ def grid_baseline(rng: Random, plan: SimPlan) -> SimPlan:
 def amendments(rng: Random, plan: SimPlan) -> SimPlan:
     """An event is made deeper, easier, longer, shorter, earlier or later."""
     event = _pick(rng, plan)
+    return _with_options(plan, event, amendments=draw_amendments(rng, event))
+
+
+def draw_amendments(rng: Random, event: ScenarioEvent) -> tuple[Amend, ...]:
     due_s = event.at_s + event.notice_s + event.deadline_s
 
     def maybe(*values: float) -> float | None:
@@ -278,7 +282,7 @@ def amendments(rng: Random, plan: SimPlan) -> SimPlan:
     times_s = (
         rng.uniform(rng.choice((event.at_s, due_s)), last_s) for _ in range(rng.randint(1, 3))
     )
-    return _with_options(plan, event, amendments=tuple(map(amend, sorted(times_s))))
+    return tuple(map(amend, sorted(times_s)))
 
 
 def equal_deadlines(rng: Random, plan: SimPlan) -> SimPlan:

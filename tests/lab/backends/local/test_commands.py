@@ -13,6 +13,8 @@ from tempfile import TemporaryDirectory
 import psutil
 import pytest
 
+from wattlease_lab.record import EventAnswer, FaultLine, read_record
+
 WATTLEASE = str(Path(sys.executable).with_name("wattlease"))
 SCENARIOS = Path(__file__).parents[4] / "scenarios"
 SITE = """
@@ -179,6 +181,59 @@ def test_up_serves_the_command_line_and_stops_its_real_jobs(folder):
             process.communicate()
     assert process.returncode == 0
     assert not any(map(is_alive, sleepers))
+    assert not any((folder / "temporary").iterdir())
+
+
+FLEET = """
+name = "three"
+seed = 1
+duration_s = 30
+sites = [{ scenario = "tiny.toml", count = 3, round_trip_ms = 80 }]
+events = [
+  { id = "cut", at_s = 11, drop_mw = 0.04, deadline_s = 10, hold_s = 5, expect = "accept" },
+  { id = "b", site = 2, at_s = 14, drop_mw = 0.03, deadline_s = 5, hold_s = 5, expect = "accept" },
+]
+faults = [
+  { at_s = 1, kind = "rollback", target = "fleet_controller", for_s = 2 },
+  { at_s = 10.9, kind = "cut", target = "link", site = 2, for_s = 12 },
+  { on_accept = "cut", kind = "kill", target = "fleet_leader", for_s = 2 },
+  { on_accept = "cut", kind = "kill", target = "leader", site = 0, for_s = 2 },
+]
+"""
+
+
+def fleet(folder: Path) -> list[str]:
+    scenario(folder, 1)
+    (folder / "fleet.toml").write_text(FLEET)
+    return [str(folder / "fleet.toml"), "--agents-per-process", "12"]
+
+
+@pytest.mark.full
+@pytest.mark.cores(4)
+def test_a_fleet_keeps_an_event_and_its_cut_site_hears_nothing_of_it(folder):
+    with start(folder, "drill", *fleet(folder), "--out", str(folder / "out")) as process:
+        said = process.communicate()
+    assert process.returncode == 0, said
+    record = read_record(folder / "out")
+    before, asked = record.meter.between(5, 10), record.meter.between(12, 14)
+    assert asked.power_w(2).min() > 0.99 * before.power_w(2).min()
+    assert {x.site for x in record.lines(FaultLine)} == {None, 0, 2}
+    assert record.lines(EventAnswer)[0].t_s > 11.08
+    assert not any((folder / "temporary").iterdir())
+
+
+@pytest.mark.full
+@pytest.mark.cores(4)
+def test_up_starts_a_fleet_that_its_sites_have_joined(folder):
+    with start(folder, "up", *fleet(folder)) as process:
+        try:
+            export = next(line for line in process.stdout if "export" in line)
+            config = ["--config", export.strip().partition("=")[2]]
+            status = subprocess.check_output([WATTLEASE, "status", *config, "--format", "json"])
+        finally:
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+    assert (process.returncode, len(json.loads(status)["sites"])) == (0, 3)
     assert not any((folder / "temporary").iterdir())
 
 

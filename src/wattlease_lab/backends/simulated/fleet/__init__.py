@@ -1,0 +1,1 @@
+"""Several whole sites and the fleet above them, in one simulated world."""

@@ -1,0 +1,81 @@
+"""The fleet's own controllers, and the long links over which they reach the sites."""
+
+from collections.abc import Callable, Mapping
+from random import Random
+from typing import Any
+
+import msgspec
+
+from wattlease import raft
+from wattlease.fleet.replica import FleetReplica
+from wattlease.fleet.state import first_snapshot
+from wattlease.model.api import Caller, Outcome, Problem, Request
+from wattlease.replication.wire import BetweenReplicas
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.replicas import ReplicaProcess, SimReplicas
+from wattlease_lab.backends.simulated.world import World
+from wattlease_lab.scenario.fleets import FleetScenario
+from wattlease_lab.scenario.genesis import fleet_of
+
+STRAY_SHARE = 0.1
+"""Of requests: those that go to any of a site's controllers. A client mostly knows the leader."""
+
+_FLEET = Caller("fleet", "fleet")
+_decode = msgspec.msgpack.Decoder(BetweenReplicas).decode
+
+
+class SimFleet(SimReplicas["FleetProcess"]):
+    """On its network each whole site is one node, which has the site's name."""
+
+    def __init__(
+        self,
+        world: World,
+        scenario: FleetScenario,
+        sites: Mapping[str, SimCluster],
+        replica: type[FleetReplica],
+    ) -> None:
+        super().__init__(world, fleet_of(scenario))
+        self.sites, self.replica, self._round_trips_s = sites, replica, scenario.round_trips_s
+        members = [raft.Member(each.name, each.address) for each in self.site.controllers]
+        disk = raft.genesis(members, first_snapshot(world.calendar()))
+        self.controllers = [FleetProcess(self, each.name, disk.copy()) for each in members]
+        self.network.processes = {each.name: each for each in self.controllers}
+        for controller in self.controllers:
+            world.after(controller.rng.random(), controller.revive)
+
+    def carry(self, sender: str, receiver: str, arrive: Callable[..., None], *message: Any) -> None:
+        """Over a link, either way. `arrive` is called for each copy that gets through."""
+        one_way_s = self._round_trips_s[sender if sender in self.sites else receiver] / 2
+        if self.network.open(sender, receiver):
+            for delay_s in self.network.delays(sender, receiver):
+                self.world.after(one_way_s + delay_s, arrive, *message)
+
+
+class FleetProcess(ReplicaProcess[FleetReplica]):
+    _cluster: SimFleet
+
+    def make_core(self, stored: raft.Stored, rng: Random) -> FleetReplica:
+        fleet = self._cluster
+        return fleet.replica(fleet.site, self.name, stored, self, rng, self.clock.read())
+
+    def decode(self, data: bytes) -> Any:
+        return _decode(data)
+
+    def ask_site(self, number: int, site: str, request: Request) -> None:
+        self.effect()
+        self._cluster.carry(self.name, site, self._reach_site, self.life, number, site, request)
+
+    def _reach_site(self, life: int, number: int, site: str, request: Request) -> None:
+        def reply(outcome: Outcome) -> None:
+            self._cluster.carry(site, self.name, self.call, life, self._answered, number, outcome)
+
+        cluster = self._cluster.sites[site]
+        if not (listening := [each for each in cluster.controllers if each.alive]):
+            reply(Problem("unavailable", "connection refused"))
+            return
+        leader, stray = cluster.leader(), self.rng.random() < STRAY_SHARE
+        asked = self.rng.choice(listening) if stray or leader is None else leader
+        asked.call(asked.life, asked.request, request, reply, _FLEET)
+
+    def _answered(self, number: int, outcome: Outcome) -> None:
+        self.core.site_answered(number, outcome, self.clock.read())

@@ -1,0 +1,203 @@
+"""One simulated run of a fleet, from its plan to the verdict on its summed record."""
+
+from collections.abc import Iterator
+from functools import partial
+
+from msgspec.structs import replace
+
+from wattlease.fleet.replica import FleetReplica
+from wattlease.model import api
+from wattlease_lab.backends.simulated import allowances, windows
+from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
+from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
+from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
+from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan
+from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
+from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
+from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
+from wattlease_lab.backends.simulated.restores import Restorer
+from wattlease_lab.backends.simulated.run import (
+    HEAL_S,
+    READ_EVERY_S,
+    WARM_UP_S,
+    Outcome,
+    await_verdicts,
+    fingerprint_of,
+    record_of,
+    stopped_by,
+)
+from wattlease_lab.backends.simulated.world import SiteWorld, Trace, ViolationError, World
+from wattlease_lab.checks import Judgement, judge, targets
+from wattlease_lab.checks.findings import Finding, Rule, offer_id
+from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.driver import script
+from wattlease_lab.driver.clients import ClientContext
+from wattlease_lab.fleet_record import sum_records
+from wattlease_lab.record import DrillRecord
+from wattlease_lab.scenario.genesis import Genesis
+
+SITE_READ_EVERY_S = 1.0
+_EXCUSED: dict[str, tuple[Rule, ...]] = {
+    "drill": (),
+    "budget": ("baseline",),
+    "wild": ("baseline", "offer"),
+}
+"""Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
+
+
+class FleetRun:
+    record: DrillRecord
+
+    def __init__(
+        self,
+        plan: FleetPlan,
+        parts: Parts = PRODUCTION,
+        trace: Trace | None = None,
+        replica: type[FleetReplica] = FleetReplica,
+    ) -> None:
+        """Tests give a broken `replica`, or broken `parts` for the sites, to see it caught."""
+        self._plan, self._scenario = plan, plan.scenario
+        self.world = world = World(plan.scenario.seed, trace)
+        self._careful = plan.standard != "drill"
+        self.sites = [
+            SimCluster(SiteWorld(world, each.name, each.seed), Genesis(each), parts, self._careful)
+            for each in plan.scenario.each_site()
+        ]
+        self.fleet = SimFleet(world, plan.scenario, {x.site.name: x for x in self.sites}, replica)
+        self._site_clients = [Clients(cluster) for cluster in self.sites]
+        self.clients = ApiClients(self.fleet)
+        self._grid = Grid(self.fleet, self.clients, plan.options)
+
+    def play(self) -> Outcome:
+        return self._conclude(stopped_by(self._play))
+
+    def _play(self) -> None:
+        self._warm_up()
+        self._schedule()
+        self.world.run_for(self._scenario.duration_s + 0.1)
+        if self._careful:
+            self._heal()
+            await_verdicts(self._grid)
+
+    def _warm_up(self) -> None:
+        self.clients.read_status(READ_EVERY_S[self._plan.standard])
+        for cluster, clients in zip(self.sites, self._site_clients, strict=True):
+            clients.read_status(SITE_READ_EVERY_S)
+            self.clients.ask(_joining(cluster), _require_success)
+        needed_s, steady_s = script.SETTLE_S + script.lead_s(self._scenario), 0.0
+        most_s = WARM_UP_S + max(script.measuring_s(cluster.site) for cluster in self.sites)
+        while steady_s < needed_s:
+            self.world.run_for(0.5)
+            unsteady = list(self._unsteady())
+            steady_s = 0.0 if unsteady else steady_s + 0.5
+            if self.world.now > most_s:
+                raise ViolationError("process", f"never steady: {'; '.join(unsteady)}")
+        for cluster in self.sites:
+            cluster.begin()
+
+    def _unsteady(self) -> Iterator[str]:
+        names = ("the fleet", *self.fleet.sites)
+        for name, clients in zip(names, (self.clients, *self._site_clients), strict=True):
+            if (status := clients.status) is None:
+                yield f"{name} has answered no status read"
+            elif not status.steady or status.target_mw is not None:
+                yield f"{name}: {status.doing}"
+
+    def _schedule(self) -> None:
+        self._faults = FleetFaults(self.fleet)
+        self._site_faults = [ScenarioFaults(x, DiskFaults(x, self._careful)) for x in self.sites]
+        self._oracle = ShareOracle(self.sites, self._grid.commitments, self._unsettled)
+        stages = [
+            script.SiteStage(cluster.genesis, _caller(clients), _caller(clients), faults.injector)
+            for cluster, clients, faults in zip(
+                self.sites, self._site_clients, self._site_faults, strict=True
+            )
+        ]
+        grid, negotiate = _caller(self.clients), partial(VariedNegotiation, self._grid)
+        script.start_fleet(self._scenario, grid, self._faults.injector, stages, negotiate)
+        mishaps = FleetMishaps(self.fleet, self._faults, self._back_up_and_restore)
+        for mishap in self._plan.mishaps:
+            self.world.at(mishap.at_s, mishaps.begin, mishap)
+
+    def _back_up_and_restore(self, mishap: FleetMishap) -> None:
+        """The site forgets every share that it takes meanwhile."""
+        site = mishap.site or 0
+        restorer = Restorer(self.sites[site], self._site_faults[site], self._site_clients[site])
+        self.world.after(mishap.for_s, restorer.restore_or_override, restorer.back_up())
+        self.world.after(mishap.for_s, self._oracle.sites[site].begin_history)
+
+    def _unsettled(self) -> bool:
+        mishaps = any(x.at_s <= self.world.t_s <= x.at_s + x.for_s for x in self._plan.mishaps)
+        faults = self._faults.under_fault() or any(each.in_force for each in self._site_faults)
+        return bool(mishaps or faults or self._faults.injector.waiting or self.clients.waiting)
+
+    def _heal(self) -> None:
+        for _ in range(HEAL_S):
+            self.world.run_for(1)
+            owing = any(self.world.t_s < each.end_s for each in self._grid.commitments)
+            if not (owing or self._unsettled() or any(self._unsteady())):
+                return
+        why = "; ".join(self._unsteady()) or "a request has no answer"
+        raise ViolationError("process", f"not healed after {HEAL_S} s: {why}")
+
+    def _conclude(self, stop: Finding | None) -> Outcome:
+        plan, records = self._plan, list(map(record_of, self.sites, self._site_clients))
+        self.record = sum_records(records, self.fleet.history)
+        judgement = self._judge()
+        findings = judgement.findings
+        if stop:
+            findings = [stop, *(each for each in findings if each.rule != "incomplete")]
+        return Outcome(
+            self._scenario.seed,
+            plan.standard,
+            self._scenario.servers,
+            tuple(sorted({mishap.kind for mishap in plan.mishaps})),
+            [each for each in findings if not self._excused(each)],
+            [each for each in findings if self._excused(each)],
+            judgement.figures,
+            self.world.now,
+            fingerprint_of(self.record),
+            list(windows.verdicts_of_kept(self.record.meter, self._grid.commitments)),
+        )
+
+    def _judge(self) -> Judgement:
+        terms, grid, meter = script.terms_of(self._scenario), self._grid, self.record.meter
+        if not self._careful:
+            return judge(self.record, terms)
+        late = set(grid.turned_down) if self._plan.standard == "wild" else set()
+        history = allowances.without_late(self.record.history, late)
+        history = allowances.as_limits(history, (x for x in grid.commitments if x.shown_as_limit))
+        events = tuple(x for x in terms.events if not late & {x.id, offer_id(x.id)})
+        gaps = (tuple(cluster.gap_watch.gaps) for cluster in self.sites)
+        sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
+        terms = replace(terms, reads_per_s=0.0, events=events, sites=sites)
+        judgement = judge(DrillRecord(meter, history), terms)
+        judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
+        judgement.findings += (x for each in self.sites for x in each.envelope_oracle.findings)
+        return judgement
+
+    def _excused(self, finding: Finding) -> bool:
+        """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
+        wild = self._plan.standard == "wild"
+        late = (
+            x for each in exchanges(self.record.history) for x in targets.check_answer_time(each)
+        )
+        return finding.rule in _EXCUSED[self._plan.standard] or (wild and finding in late)
+
+
+def _caller(clients: ApiClients) -> ClientContext:
+    return ClientContext(clients.time, clients.time, clients)
+
+
+def _require_success(outcome: api.Outcome) -> None:
+    view_of(outcome, object)
+
+
+def _joining(cluster: SimCluster) -> api.JoinSite:
+    """Nothing in the simulator dials the addresses, or looks at the credentials."""
+    site = cluster.site
+    addresses = tuple(f"{each.name}.{site.name}:7400" for each in site.controllers)
+    return api.JoinSite(site.name, addresses, "no authority", "no-token")
