@@ -66,7 +66,9 @@ def test_a_view_has_no_writable_array_and_nothing_that_changes_later():
     assert len(arrays) > 50 and not any(array.flags.writeable for array in arrays)
     assert not any(isinstance(part, Allocations | Ledger) for part in parts)
 
-    fields = [(part, dict(vars(part))) for part in parts if hasattr(part, "__dict__")]
+    fields = [
+        (part, dict(vars(part))) for part in (*parts, view.inventory) if hasattr(part, "__dict__")
+    ]
     before = pickle.dumps(arrays)
     live.end_jobs(2)
     live.take_offer("e", 10)

@@ -30,7 +30,7 @@ def test_a_short_deadline_is_met_with_slow_caps_and_by_the_next_leader(settle_s)
     live = after_one_event(true_cap_settle_s=settle_s, cap_fail_rate=0, cap_stuck_share=0)
     live.cluster.leader().kill()
     live.wait(15)
-    assert 0.9 * settle_s < live.leader.inventory.ratings.cap_settle_s < 1.4 * settle_s
+    assert 0.9 * settle_s < live.leader.view().ratings.cap_settle_s < 1.4 * settle_s
     event = live.take_offer("e", 3, hold_s=5)
     live.wait((event.due - live.world.calendar(0)).total_seconds() + 0.05)
     assert event.baseline_mw - event.target_mw > 0.03 / settle_s
@@ -45,7 +45,7 @@ def test_a_short_deadline_is_met_with_slow_caps_and_by_the_next_leader(settle_s)
 def test_other_caps_keep_their_rating(physics):
     live = after_one_event(**physics)
     assert live.leader.ledger.state.cap_speeds
-    assert live.leader.inventory.ratings == live.cluster.site.ratings
+    assert live.leader.view().ratings == live.cluster.site.ratings
 
 
 def test_leases_that_lapse_in_a_failover_do_not_make_slow_caps_look_quick():
@@ -56,13 +56,13 @@ def test_leases_that_lapse_in_a_failover_do_not_make_slow_caps_look_quick():
     offer_mw = live.event("?", 10, drop_mw=9).feasible_mw
     assert live.event("e", 10, hold_s=14, drop_mw=offer_mw / 2).result == "accepted"
     live.wait(17.6)
-    learned_s = live.leader.inventory.ratings.cap_settle_s
+    learned_s = live.leader.view().ratings.cap_settle_s
     live.cluster.network.cut.update(server.name for server in live.cluster.servers)
     live.cluster.leader().kill()
     live.wait(4)
     live.cluster.network.cut.clear()
     live.wait(15)
-    assert live.leader.inventory.ratings.cap_settle_s == learned_s > 4
+    assert live.leader.view().ratings.cap_settle_s == learned_s > 4
 
 
 def slow_site(settle_s=5, servers=20, **job):
@@ -91,7 +91,7 @@ def test_slow_caps_are_still_known_once_every_controller_has_stopped():
         controller.revive()
     while not (host := live.cluster.leader()) or not host.core.leader:
         live.wait(0.05)
-    assert live.leader.inventory.ratings.cap_settle_s > 4.5
+    assert live.leader.view().ratings.cap_settle_s > 4.5
     live.settle()
     assert_met_when_due(live, 4)
 

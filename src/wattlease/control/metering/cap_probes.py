@@ -20,7 +20,7 @@ from wattlease.model.leases import Phase
 class CapProber:
     def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
         self._inventory = inventory = allocations.inventory
-        self._speeds = CapSpeeds(allocations, decisions)
+        self.speeds = CapSpeeds(allocations, decisions)
         self.capped: Mask = np.zeros(inventory.count, bool)
         """The servers to hold at their lowest caps now, whatever the plan says."""
         self._chosen, self._answered, self._used = np.zeros((3, inventory.count), bool)
@@ -35,14 +35,14 @@ class CapProber:
 
     @property
     def busy(self) -> bool:
-        return self._due or self.in_hand or self._speeds.logging
+        return self._due or self.in_hand or self.speeds.logging
 
     def tick(self, snapshot: SiteSnapshot, free: bool, starting: bool, spare_w: float) -> None:
         """`starting`: jobs that have yet to show their draws are worth waiting for.
 
         `spare_w` is the most that the load may dip by.
         """
-        self._answered |= self._speeds.watch(snapshot, self.capped)
+        self._answered |= self.speeds.watch(snapshot, self.capped)
         self._due = False
         if self.in_hand:
             self._follow(snapshot, free)
@@ -56,14 +56,14 @@ class CapProber:
         for kind in np.unique(types[self.capped]).tolist():
             its = self._chosen & (types == kind)
             share = self._answered[its].mean()
-            proved = share > 0.5 and self._speeds.is_as_rated(kind)
+            proved = share > 0.5 and self.speeds.is_as_rated(kind)
             if proved or share == 1 or snapshot.now > self._until or not free:
-                self._speeds.conclude(kind)
+                self.speeds.conclude(kind)
                 self.capped &= ~its
 
     def _choose(self, snapshot: SiteSnapshot, starting: bool, spare_w: float) -> None:
         inventory, allocations, units = self._inventory, snapshot.allocations, snapshot.units
-        wanted = self._speeds.in_doubt() & self._tries.allowed(snapshot.now)
+        wanted = self.speeds.in_doubt() & self._tries.allowed(snapshot.now)
         if not wanted.any():
             return
         types, stray = inventory.type[units.heads], allocations.unregistered

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.decisions import Decisions
+from wattlease.control.frozen import alias
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CapsTimed
@@ -34,7 +35,7 @@ NEWS = 0.05
 
 
 class CapSpeeds:
-    """It keeps the inventory's `ratings`, `untimed` and `timed_alike` up to date."""
+    """Its findings reach the next view in `rated_inventory`."""
 
     def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
         self._inventory = inventory = allocations.inventory
@@ -58,6 +59,9 @@ class CapSpeeds:
         )
         """By type: whether each such fall was gradual."""
         logged = self._logged()
+        self.rated_inventory = inventory
+        """A copy of the inventory with the findings. Each new one makes another copy."""
+        self._rated_on: object = None
         self._settle_s = {kind: speed.settle_s for kind, speed in logged.items()}
         for kind in (kind for kind, speed in logged.items() if speed.gradual):
             self._courses[kind].extend([True] * LEAST_SAMPLES)
@@ -70,7 +74,9 @@ class CapSpeeds:
     @property
     def logging(self) -> bool:
         """Whether offers await a finding that is on its way to the log."""
-        return bool(self._inventory.untimed[np.isin(self._inventory.type, [*self._settle_s])].any())
+        return bool(
+            self.rated_inventory.untimed[np.isin(self._inventory.type, [*self._settle_s])].any()
+        )
 
     def in_doubt(self) -> Mask:
         """By type: it has no finding, or a slow one that a few ignored caps could explain."""
@@ -186,8 +192,12 @@ class CapSpeeds:
         return len(courses) >= LEAST_COURSES and sum(courses) >= (1 - QUICKER) * len(courses)
 
     def _rate(self) -> None:
-        inventory, seen_s = self._inventory, max(self._settle_s.values(), default=0.0)
-        rated = inventory.site.ratings
+        seen_s = max(self._settle_s.values(), default=0.0)
+        grounds = seen_s, self._loggable, self._logged()
+        if grounds == self._rated_on:
+            return
+        self._rated_on, rated = grounds, self._inventory.site.ratings
+        self.rated_inventory = inventory = alias(self._inventory)
         inventory.ratings = replace(rated, cap_settle_s=seen_s) if self._is_slow(seen_s) else rated
         untimed = np.full(len(self._names), self._loggable)
         untimed[list(self._logged())] = False

@@ -62,7 +62,7 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
             getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]
     grants = Grants(inventory, changed, lambda *_: None, lambda: now, lambda: True, now)
     observer = Observer(allocations, changed, grants, clock)
-    snapshot = observer.observe(now, seen.overhead_w, seen.meter_fault)
+    snapshot = observer.observe(now, inventory, seen.overhead_w, seen.meter_fault)
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
 
 

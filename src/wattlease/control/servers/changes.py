@@ -70,6 +70,10 @@ class Changes:
     def _ratings(self) -> Ratings:
         return self._inventory.ratings
 
+    def go_by(self, inventory: Inventory) -> None:
+        """Take up its ratings, which change as caps are timed."""
+        self._inventory = inventory
+
     def note_raises(self, rise_cap_w: Floats) -> None:
         """One that was sent since the last look may be acknowledged, and over, by this one."""
         self._rising = rise_cap_w > 0

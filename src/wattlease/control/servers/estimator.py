@@ -15,6 +15,7 @@ from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.draw_models import DrawModels, ServerConditions, learn_wants
 from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
 from wattlease.control.servers.profiles import Profiles
@@ -67,6 +68,8 @@ class Sightings(NamedTuple):
     quiet_since: Floats
     """By server: the latest time from which a lease that we do not know of can count."""
     scheduler: SchedulerReport
+    inventory: Inventory
+    """With the ratings as they have been measured."""
     overhead_w: float
     meter_fault: str | None
 
@@ -80,8 +83,9 @@ class Estimator:
     def __init__(self, known: Knowledge, sightings: Sightings, allocations: Allocations) -> None:
         self._known, self._sightings = known, sightings
         self._server_table = sightings.server_table
-        self._inventory, self._site = allocations.inventory, allocations.inventory.site
+        self._inventory, self._site = sightings.inventory, sightings.inventory.site
         self._changes, self._occupancy = thawed(known.changes), alias(known.occupancy)
+        self._changes.go_by(sightings.inventory)
         self._profiles = alias(known.profiles)
         self._stamp = allocations.stamp
         table = self._server_table
