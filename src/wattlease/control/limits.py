@@ -25,7 +25,7 @@ def reread_s(timing: Timing, ratings: Ratings) -> float:
     return timing.renew_s + ratings.meter_lag_s + timing.failover_s
 
 
-@dataclass
+@dataclass(frozen=True)
 class Limit:
     """One part of an event's window, with one target."""
 
@@ -39,8 +39,6 @@ class Limit:
     end: LeaseTime
     part: int = 0
     """Its place among the parts of its window, counted from the last."""
-    credit_j: float = 0.0
-    """The energy by which the window so far has been under the aim."""
     slack_w: float | None = None
     """For a reserve's firing: how far an instant may be over the target, from the first."""
     standing: bool = False

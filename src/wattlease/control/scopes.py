@@ -101,3 +101,8 @@ class Scopes:
     def by_hall(self, values: Floats | Mask) -> Floats:
         runs = np.add.reduceat(values, self._runs, dtype=np.float64)
         return sum_by(self.hall[self._runs], runs, self.halls)
+
+    def any_by_hall(self, servers: Mask) -> Mask:
+        """The halls that have any of these servers."""
+        runs = np.logical_or.reduceat(servers, self._runs)
+        return sum_by(self.hall[self._runs], runs, self.halls) > 0

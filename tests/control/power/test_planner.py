@@ -10,7 +10,7 @@ from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
-from wattlease.control.power.shedding import Shed
+from wattlease.control.plan.shedding import Shed
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 

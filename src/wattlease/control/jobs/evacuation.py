@@ -15,8 +15,8 @@ from wattlease.control.jobs.promised_parking import PromisedParking
 from wattlease.control.jobs.savings import find_halls, worthwhile
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
+from wattlease.control.plan.round import ParkingNeeds
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.governor import ParkingNeeds
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.allocations import Allocations

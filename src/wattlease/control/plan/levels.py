@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-import numpy as np
-
 from wattlease.control.arrays import Floats
 from wattlease.control.limits import Limit
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -17,6 +15,7 @@ EARN_SLACK_S = 3.0
 AIM_UNDER = 0.008
 """The aim lies this share of the drop under the target, so that delivery is not short of 100%."""
 REPAY_S = 3.0
+"""Energy that a window has drawn over its aim is made up for in about this time."""
 
 
 @dataclass
@@ -39,6 +38,14 @@ class Levels:
     """The room above that which slices take now."""
     rippled_w: float
     """By how much that lowers the aim."""
+    credit_j: float
+    """The energy by which the window so far has been under the aim."""
+
+    def under(
+        self, view: SiteSnapshot, swings_w: Floats, ripple_w: float | None = None
+    ) -> "Levels":
+        """The same limit's levels if units had these swings, and the slices this ripple."""
+        return levels(self.limit, view, swings_w, ripple_w, self.credit_j)
 
 
 def levels(
@@ -46,6 +53,7 @@ def levels(
     snapshot: SiteSnapshot,
     job_swing_w: Floats | None = None,
     ripple_w: float | None = None,
+    credit_j: float = 0.0,
 ) -> Levels:
     """With the jobs' swings and the slices' ripple as they are now, or else as given."""
     swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
@@ -70,11 +78,12 @@ def levels(
     earned = 1.0 if limit.slack_w else earned
     promised_w = min(limit.target_w - meter_w - swing_w, top_w)
     ceiling_w = max(aim_w + max((top_w - aim_w) * earned, 2 * band_w), promised_w)
-    rise_w = aim_w + float(np.clip(limit.credit_j / REPAY_S, band_w, ceiling_w - aim_w - band_w))
-    owed_w = float(np.clip(limit.credit_j / REPAY_S + band_w, aim_w - top_w, 0))
+    rise_w = aim_w + min(max(credit_j / REPAY_S, band_w), ceiling_w - aim_w - band_w)
+    owed_w = min(max(credit_j / REPAY_S + band_w, aim_w - top_w), 0.0)
     at = max(limit.due, snapshot.now)
+    bounds_w = rise_w, ceiling_w, top_w
     return Levels(
-        limit, at, aim_w + owed_w, owed_w, band_w, rise_w, ceiling_w, top_w, ripple_w, rippled_w
+        limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, ripple_w, rippled_w, credit_j
     )
 
 

@@ -2,8 +2,13 @@
 
 from typing import NamedTuple
 
-from wattlease.control.arrays import Mask
+from wattlease.control.arrays import Mask, excess
+from wattlease.control.plan.levels import REPAY_S, Levels
+from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import Raises
+from wattlease.control.plan.shedding import Shed
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
 
 
 class LimitRoom(NamedTuple):
@@ -33,3 +38,51 @@ class WantedRises(NamedTuple):
     """It is paused in order to see what that gives."""
     slices_stay: bool
     """The plan keeps some jobs sliced."""
+
+
+def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:
+    scope = levels.limit.scope
+    bound_w = view.bound_w(levels.at, scope)
+    lasting_w = shed.settled_w(levels) + _awaited_w(levels, view, shed)
+    room_w = min(levels.aim_w + levels.band_w - lasting_w, levels.rise_w - bound_w)
+    # A cap that is found to have failed counts in full, and the cover for the rest stays.
+    room_w = min(room_w, levels.ceiling_w - bound_w - view.held(levels.at, scope)[1])
+    spare_w, safe_w = levels.ceiling_w - levels.band_w - bound_w, levels.top_w - bound_w
+    owed_w = _owed_w(scope, view, shed, plan)
+    return LimitRoom(scope, room_w, spare_w, safe_w, levels.rippled_w, owed_w)
+
+
+def may_be_over(levels: Levels, view: SiteSnapshot, shed: Shed) -> bool:
+    """Whether the scope may be over its target now, or will be with all that has been shed."""
+    limit, most_w = levels.limit, max(levels.top_w, levels.ceiling_w)
+    late = view.now >= limit.due and view.bound_w(levels.at, limit.scope) > most_w
+    return late or shed.settled_w(levels) > limit.target_w
+
+
+def credit_after_j(levels: Levels, view: SiteSnapshot, since: LeaseTime) -> float:
+    """The limit's credit, with what its window has earned or lost since the last round."""
+    limit, scope = levels.limit, levels.limit.scope
+    if view.now < limit.due:
+        return levels.credit_j
+    held_w = view.inventory.total(view.envelope.high(view.now).level_w, scope) + view.offset_w(
+        scope
+    )
+    under_w = levels.aim_w - levels.owed_w - held_w
+    return levels.credit_j + under_w * (view.now - max(since, limit.due))
+
+
+def _awaited_w(levels: Levels, view: SiteSnapshot, shed: Shed) -> float:
+    """What pauses that wait for a long step have yet to give. No rise may borrow against it."""
+    slow = ~shed.run & view.top_run & (view.allocations.pause_s > REPAY_S) & ~view.silent
+    if not slow.any():
+        return 0.0
+    left_w = excess(view.envelope.high(levels.at).level_w - shed.level_w())
+    return view.inventory.total(left_w * slow, levels.limit.scope)
+
+
+def _owed_w(scope: int, view: SiteSnapshot, shed: Shed, plan: Plan) -> float:
+    """Only another scheduler's starts could take that room."""
+    if view.inventory.scheduler_poll_s is None:
+        return 0.0
+    owed_w = excess(view.draws.level_w(plan.cap_w, plan.run) - shed.level_w()) * view.has_job
+    return view.inventory.total(owed_w, scope)

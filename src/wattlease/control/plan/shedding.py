@@ -5,13 +5,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, largest_sum
+from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, largest_sum, select
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
+from wattlease.control.remembered import remembered
 from wattlease.control.servers.descent import Descent
 from wattlease.control.servers.envelope import Outlook
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
 
 LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
@@ -32,10 +34,14 @@ class Shed:
 
     def settled_w(self, levels: Levels) -> float:
         """Where the scope comes to rest, with silent servers at their worst."""
-        snapshot, scope = self._snapshot, levels.limit.scope
-        held_w = snapshot.envelope.high(levels.at).level_w
-        level_w = np.where(snapshot.silent, held_w, self.level_w())
-        return snapshot.inventory.total(level_w, scope) + snapshot.offset_w(scope)
+        return self._settled_w(levels.at, levels.limit.scope, self.cap_w, self.run)
+
+    @remembered
+    def _settled_w(self, at: LeaseTime, scope: int, cap_w: Floats, run: Mask) -> float:
+        view = self._snapshot
+        held_w = view.envelope.high(at).level_w
+        level_w = select(view.silent, held_w, view.draws.level_w(cap_w, run))
+        return view.inventory.total(level_w, scope) + view.offset_w(scope)
 
     def take(self, plan: Plan, jobs: Mask) -> None:
         units = self._snapshot.units
@@ -80,13 +86,13 @@ class Shed:
         capped_w = descent.capped_w(snapshot.top_w, np.maximum(snapshot.top_w - least_w, 0))
         for servers, lowest_w, lower in (
             (pausable & ~spared, paused_w, self._pause),
-            (inside, capped_w, self._cap),
+            (inside, capped_w, self.cap),
             (pausable & spared, paused_w, self._pause),
         ):
             if self._lower_cheapest(levels, servers, lowest_w, lower):
                 return
         self._pause(pausable)
-        self._cap(inside)
+        self.cap(inside)
         if self._can_wait(levels):
             return
         # The promise outranks the ramp limit.
@@ -130,12 +136,17 @@ class Shed:
             untried &= ~chosen
         return False
 
-    def _pause(self, servers: Mask) -> None:
+    def stop(self, servers: Mask) -> None:
+        """Pause those of these that may be paused, at the caps that they have."""
         self.run &= ~(servers & self._snapshot.allocations.pausable)
-        np.copyto(self.cap_w, self._snapshot.inventory.min_cap_w, where=servers)
 
-    def _cap(self, servers: Mask) -> None:
+    def cap(self, servers: Mask) -> None:
+        """Give them the lowest caps that their jobs allow."""
         np.minimum(self.cap_w, self._snapshot.least_cap_w, out=self.cap_w, where=servers)
+
+    def _pause(self, servers: Mask) -> None:
+        self.stop(servers)
+        np.copyto(self.cap_w, self._snapshot.inventory.min_cap_w, where=servers)
 
     def _descent(self, levels: Levels) -> Descent:
         snapshot, site = self._snapshot, self._snapshot.inventory.site

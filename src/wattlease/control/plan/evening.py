@@ -7,15 +7,13 @@ from wattlease.control.arrays import NEVER
 from wattlease.control.plan.balance import flips, too_uneven
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import SETTLED, Plan, Planner
-from wattlease.control.power.shedding import Shed
+from wattlease.control.plan.shedding import Shed
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 
 def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
     draws, units = snapshot.draws, snapshot.units
-    if not (snapshot.run & ~shed.run & draws.sliced).any():
-        return
     allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
     allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
@@ -30,8 +28,7 @@ def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) 
 
 def hold_back(snapshot: SiteSnapshot, shed: Shed, wanted: list[Levels]) -> None:
     """Only cap the jobs whose slices nothing can even out, unless a promise needs them."""
-    if not (new := snapshot.run & ~shed.run & snapshot.draws.sliced).any():
-        return
+    new = snapshot.run & ~shed.run & snapshot.draws.sliced
     pulses = snapshot.draws.pulses(snapshot.units, shed.cap_w, new & snapshot.controlled)
     sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
     ripple_w = snapshot.draws.pulses(snapshot.units, shed.cap_w, sliced).ripple_w()

@@ -1,0 +1,93 @@
+"""Choosing the plan for a round: one whose own swings and ripple fit under the limits."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Mask, select
+from wattlease.control.plan.levels import Levels, aims_w
+from wattlease.control.plan.planner import Plan, Planner
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+REPLANS = 3
+"""A plan's own swings lower its aim, which changes the plan. This many tries are enough."""
+LONGEST_KEPT_S = 2.0
+"""What makes another plan cheaper, such as a slowdown that has been learned, can wait this long."""
+DRIFT_BANDS = 0.25
+"""A plan is kept until its distance from an aim has changed by this share of the aim's band."""
+SAME_ROOM = 0.98
+"""Or until the ramp's room for slices has fallen under this share of what it counted on."""
+
+
+class ChosenPlan(NamedTuple):
+    """A plan, with enough of what it was made from to tell when it is out of date.
+
+    Prices take most of a round's time, and hardly move while an event is held. No promise rests on
+    them: every round checks the bound afresh, and lowers whatever that needs.
+    """
+
+    plan: Plan
+    swings_w: Floats
+    """By unit: the wider of its swing at that time and its swing under the plan."""
+    at: LeaseTime
+    basis: tuple[object, ...]
+    misses_w: list[float]
+    """By limit: how far over its aim the plan came."""
+    slices_room_w: float
+
+    def levels(self, view: SiteSnapshot, present: list[Levels]) -> list[Levels]:
+        """The levels with the plan's swings. What must be cut now depends on the present ones."""
+        return [replace(x.under(view, self.swings_w), ceiling_w=x.ceiling_w) for x in present]
+
+    def still_fits(self, view: SiteSnapshot, present: list[Levels], spared: Mask) -> bool:
+        if view.now > self.at + LONGEST_KEPT_S or self.basis != _basis(view, present, spared):
+            return False
+        return view.slices_room_w >= SAME_ROOM * self.slices_room_w and all(
+            abs(_miss_w(view, self.plan, each) - was_w) < DRIFT_BANDS * each.band_w
+            for each, was_w in zip(present, self.misses_w, strict=True)
+        )
+
+
+def choose(view: SiteSnapshot, planner: Planner, present: list[Levels], spared: Mask) -> ChosenPlan:
+    plan, swings_w, rippled = _settled_plan(view, planner, present)
+    # On a small site, the room that a ripple needs can cost more than the slices save.
+    if rippled:
+        other, other_swings_w, _ = _settled_plan(view, planner.without_slices(), present)
+        if other.meets_aims and ((other.speed - plan.speed) * view.units.value).sum() >= 0:
+            plan, swings_w = other, other_swings_w
+    basis, misses_w = _basis(view, present, spared), [_miss_w(view, plan, x) for x in present]
+    return ChosenPlan(plan, swings_w, view.now, basis, misses_w, view.slices_room_w)
+
+
+def _basis(view: SiteSnapshot, present: list[Levels], spared: Mask) -> tuple[object, ...]:
+    """The limits, the units, and which servers obey. Any change to these needs a new plan."""
+    masks = view.allocations.unregistered, view.controlled, view.draws.capless, spared
+    limits = [(each.limit.identity, each.limit.scope) for each in present]
+    return limits, view.allocations.layout, *(np.packbits(mask).tobytes() for mask in masks)
+
+
+def _miss_w(view: SiteSnapshot, plan: Plan, levels: Levels) -> float:
+    planned_w, scope = view.draws.level_w(plan.cap_w, plan.run), levels.limit.scope
+    level_w = select(view.controlled, planned_w, view.envelope.high(levels.at).level_w)
+    return view.inventory.total(level_w, scope) + view.offset_w(scope) - levels.aim_w
+
+
+def _settled_plan(
+    view: SiteSnapshot, planner: Planner, present: list[Levels]
+) -> tuple[Plan, Floats, bool]:
+    """A plan with room for its swings and ripple, those swings, and whether ripple took any."""
+    swings_w, ripples_w = view.job_swing_w, np.zeros(len(present))
+    wanted = [each.under(view, swings_w, 0.0) if each.ripple_w else each for each in present]
+    for _ in range(REPLANS):
+        plan, was = planner.solve(aims_w(wanted)), wanted
+        swings_w = np.maximum(swings_w, view.units.sum(view.draws.swing_w(plan.cap_w, plan.run)))
+        ripples_w = np.maximum(ripples_w, [planner.ripple_w(plan, x.limit.scope) for x in present])
+        wanted = [
+            each.under(view, swings_w, ripple_w)
+            for each, ripple_w in zip(present, ripples_w.tolist(), strict=True)
+        ]
+        if all(old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)):
+            break
+    return plan, swings_w, any(each.rippled_w > each.band_w for each in wanted)

@@ -1,0 +1,217 @@
+"""One round of planning, as a pure function: a view and limits go in, and orders come out.
+
+Nothing here writes to anything but its own values, so a round can be planned later, or elsewhere.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from functools import cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Floats, Mask, select
+from wattlease.control.limits import Limit, LimitId, binding
+from wattlease.control.plan.aiming import ChosenPlan, choose
+from wattlease.control.plan.evening import fill_gaps, hold_back
+from wattlease.control.plan.launches import half_launched, in_one_go, unlaunched
+from wattlease.control.plan.levels import Levels, aims_w, levels
+from wattlease.control.plan.lowering import Backstops, Falls, backstops_of, falls_of, lower_for
+from wattlease.control.plan.planner import Plan, Planner
+from wattlease.control.plan.raises import MISJUDGED, Raises, wanted_raises
+from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
+from wattlease.control.plan.shedding import Shed
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+
+class ParkingNeeds(NamedTuple):
+    """What parking needs of the plan, by server."""
+
+    spared: Mask
+    """Its job may have to run in order to be parked."""
+    next_up: Mask
+    """Its job is being parked now, so its resume has the ramp before any other rise."""
+
+
+class Carried(NamedTuple):
+    """What one round of planning hands to the next. A new leader starts without any of it."""
+
+    at: LeaseTime
+    credits_j: Mapping[LimitId, float]
+    """By limit: the energy by which its window so far has been under the aim."""
+    probed_since: Floats
+    """By workload: when one of its jobs was first capped, to learn how much that slows it."""
+    uncapped: Mask
+    """By server: it was paused to be measured, so its cap is not lowered as a paused one's is."""
+    chosen: ChosenPlan | None
+
+    @classmethod
+    def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
+        never_probed = np.full(len(inventory.site.workloads) + 1, NEVER)
+        return cls(now, {}, never_probed, np.zeros(inventory.count, bool), None)
+
+
+@dataclass(frozen=True)
+class PlanInput:
+    view: SiteSnapshot
+    limits: list[Limit]
+    """Those for which shedding has begun, the first due first."""
+    parking: ParkingNeeds
+    measuring: Mask
+    """Servers to pause, at their present caps, to see what that gives."""
+    timing: Mask
+    """Servers to hold at their lowest caps, to see how soon those bite."""
+    keeps_caps: bool
+    """A reserve's ladder has paused servers, and lower caps would give too much."""
+    largest_rise_w: float
+    """The largest step that the ramp has room for."""
+    carried: Carried
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    """Lowerings are safe to apply at any time. The ramp's book decides which of the rises go."""
+
+    falls: Falls
+    backstops: Backstops
+    rises: WantedRises
+    over: frozenset[str]
+    """The events that may be over their targets, or will be with all that can be shed."""
+    holding: Mask
+    """The halls in which a limit is taking power from jobs."""
+    carried: Carried
+
+
+class _Course(NamedTuple):
+    """Where a round is heading, before anything is lowered for it."""
+
+    plan: Plan
+    wanted: list[Levels]
+    """The levels of each limit that binds."""
+    planner: Callable[[], Planner]
+    """Gives this round's planner, which most rounds never need to build."""
+    carried: Carried
+
+
+def plan(given: PlanInput) -> RoundPlan:
+    view, parking, shed = given.view, given.parking, Shed(given.view)
+    launching = half_launched(view)
+    first = parking.next_up | (launching & unlaunched(view))
+    course = _course(given, parking.spared | launching)
+    if course.wanted:
+        course = _with_probes(view, course, shed)
+    for each in course.wanted:
+        if not shed.caps_can_land(each) and shed.excess_w(each) > 0:
+            shed.bridge(course.planner(), each)
+    raises = wanted_raises(
+        view, course.plan, _far_under(view, course, shed), first, parking.next_up
+    )
+    raises = raises[~(given.measuring | given.timing)[raises.servers]]
+    _lower(given, course, raises, shed)
+    holding = _holding(view, course.plan, shed)
+    uncapped = _hold_for_measuring(given, shed)
+    falls = falls_of(view, shed)
+    backstops = backstops_of(view, shed, course.plan, uncapped, given.keeps_caps)
+    rises = WantedRises(
+        _without(raises, view, falls, backstops),
+        tuple(room_under(each, view, shed, course.plan) for each in course.wanted),
+        shed.run,
+        first,
+        given.measuring,
+        slices_stay=bool((~course.plan.run & view.draws.sliced & ~shed.run).any()),
+    )
+    over = frozenset(each.limit.id for each in course.wanted if may_be_over(each, view, shed))
+    credits_j = _credits_j(given, course.wanted)
+    carried = course.carried._replace(at=view.now, credits_j=credits_j, uncapped=uncapped)
+    return RoundPlan(falls, backstops, rises, over, holding, carried)
+
+
+def _course(given: PlanInput, spared: Mask) -> _Course:
+    view, carried, chosen = given.view, given.carried, given.carried.chosen
+    present = [
+        levels(limit, view, credit_j=carried.credits_j.get(limit.identity, 0.0))
+        for limit in binding(given.limits, view.now)
+    ]
+    at = min((each.at for each in present), default=view.now)
+    planner = cache(partial(Planner, view, at, aims_w(present), spared=spared))
+    if not present:
+        return _Course(Plan.unlimited(view), [], planner, carried._replace(chosen=None))
+    if chosen is None or not chosen.still_fits(view, present, spared):
+        chosen = choose(view, planner(), present, spared)
+    wanted = chosen.levels(view, present)
+    return _Course(chosen.plan, wanted, planner, carried._replace(chosen=chosen))
+
+
+def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
+    """Give the lowest cap at once to one cheap unit of each workload whose slowdown is unknown."""
+    units, goal, since = view.units, course.plan, course.carried.probed_since.copy()
+    unfit = units.tally(~(view.controlled & view.measured) | view.draws.capless)
+    able = (unfit == 0) & (goal.price > 0) & ~goal.paused & ~units.full_speed
+    if (probes := view.profiles.probes(view.allocations, able, since, view.now)).any():
+        cap_w = select(units.servers(probes), view.inventory.min_cap_w, goal.cap_w)
+        goal = replace(goal, cap_w=cap_w)
+        shed.take(goal, probes)
+    return course._replace(plan=goal, carried=course.carried._replace(probed_since=since))
+
+
+def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:
+    """The servers whose units are so far under an aim that even small raises are worth an order."""
+    far = np.zeros(view.units.count, bool)
+    for each in course.wanted:
+        if shed.settled_w(each) < each.aim_w - 2 * each.band_w:
+            far |= view.units.within(each.limit.scope)
+    return view.units.servers(far)
+
+
+def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> None:
+    view, (goal, wanted, planner, _) = given.view, course
+    for each in wanted:
+        lower_for(each, wanted, _next_w(given, raises, each), shed, goal, planner)
+    if (view.run & ~shed.run & view.draws.sliced).any():
+        fill_gaps(view, shed, goal, planner())
+        hold_back(view, shed, wanted)
+
+
+def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
+    """Room is made for only a second's worth of raises, or a handover would overshoot."""
+    raises = raises[given.view.inventory.within(levels.limit.scope)[raises.servers]]
+    if not len(raises.servers):
+        return 0.0
+    sums_w = np.cumsum(raises.level_w)
+    least_w = sums_w[in_one_go(given.view, raises.servers)[0]]
+    return float(max(min(sums_w[-1], given.largest_rise_w), least_w))
+
+
+def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
+    taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.draws.high_w))
+    return view.inventory.scopes.any_by_hall(goal.priced | taken)
+
+
+def _hold_for_measuring(given: PlanInput, shed: Shed) -> Mask:
+    """Pause and cap what is being measured. Returns the paused servers that keep their caps.
+
+    Such a job is resumed at its old cap afterwards, if the ramp has room for so large a step.
+    """
+    view, uncapped = given.view, given.carried.uncapped
+    if uncapped.any():
+        step_w = view.draws.high_w * MISJUDGED - view.draws.rest_w
+        uncapped = uncapped & ~view.run & (step_w < given.largest_rise_w) & (not given.limits)
+    shed.cap(given.timing)
+    shed.stop(given.measuring)
+    return uncapped | given.measuring
+
+
+def _without(raises: Raises, view: SiteSnapshot, falls: Falls, backstops: Backstops) -> Raises:
+    """A server that gets one of these orders cannot be raised in the same round."""
+    ordered = np.zeros(view.inventory.count, bool)
+    ordered[falls.servers] = ordered[backstops.servers] = True
+    return raises[~ordered[raises.servers]]
+
+
+def _credits_j(given: PlanInput, wanted: list[Levels]) -> dict[LimitId, float]:
+    """A limit that a deeper one stands for keeps its credit. One that has ended is forgotten."""
+    before_j, since = given.carried.credits_j, given.carried.at
+    kept_j = {x.identity: before_j[x.identity] for x in given.limits if x.identity in before_j}
+    return kept_j | {x.limit.identity: credit_after_j(x, given.view, since) for x in wanted}
