@@ -145,6 +145,11 @@ class Units(Groups, TraitColumns):
         """The units that have any server in a scope."""
         return self.share_within(scope) > 0
 
+    def cross(self, scope: int) -> bool:
+        """Whether any unit has servers both in a scope and outside it."""
+        share = self.share_within(scope)
+        return bool(((share > 0) & (share < 1)).any())
+
     def under_control(self) -> "Units":
         """The same table as if no server were in shadow."""
         traits = pick(self._own_traits, np.append(self.row, -1))

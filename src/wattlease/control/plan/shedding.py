@@ -187,9 +187,7 @@ class Shed:
         if (unconfirmed := paused & snapshot.top_run & snapshot.draws.sliced).any():
             # Those that fall silent might all have been between slices together.
             lost_w += (reached_w - snapshot.draws.trough_w(self.cap_w)) * unconfirmed
-            ripple_w = (
-                snapshot.pulses_under(self.run).ripple_w(snapshot.units.share_within(scope)).max()
-            )
+            ripple_w = snapshot.ripple_under_w(self.run, scope).max()
             ripple_w += largest_sum(lost_w, may_fall_silent) - cover_w
             total_w += max(ripple_w - levels.ripple_w - (levels.top_w - levels.ceiling_w), 0.0)
         return total_w, reached_w

@@ -79,7 +79,7 @@ def ripple_peak_change_w(raises: Raises, snapshot: SiteSnapshot, scope: int) -> 
     """After each of those raises: by how much a scope's ripple peaks higher than it does now."""
     if (released := _released(raises, snapshot, scope)) is None:
         return np.zeros(len(raises.servers))
-    (pulses, job), ripple_w = released, snapshot.pulses.ripple_w(snapshot.units.share_within(scope))
+    (pulses, job), ripple_w = released, snapshot.ripple_under_w(snapshot.run, scope)
     after_w = ripple_w - np.cumsum(pulses.each_w(), axis=0)
     return _by_raise(after_w.max(axis=1) - ripple_w.max(), job)
 

@@ -202,9 +202,7 @@ class SiteSnapshot:
         if not self.draws.sliced.any():
             return 0.0
         if scope not in self._ripples_w:
-            ripple_w = self.pulses.ripple_w(self.units.share_within(scope)) + self.former_slices_w(
-                scope
-            )
+            ripple_w = self.ripple_under_w(self.run, scope) + self.former_slices_w(scope)
             self._ripples_w[scope] = float(ripple_w.max())
         return self._ripples_w[scope]
 
@@ -224,10 +222,17 @@ class SiteSnapshot:
         settled, ordered = ~self.top_run & ~self.envelope.newly_sliced, ~self.run | self.silent
         if not (self.draws.sliced & (ordered | ~self.top_run) & (settled != ordered)).any():
             return self.ripple_w(scope)
-        pulses = self.draws.pulses(self.units, self._pulse_cap_w, settled)
-        return max(
-            self.ripple_w(scope), float(pulses.ripple_w(self.units.share_within(scope)).max())
-        )
+        return max(self.ripple_w(scope), float(self._ripple_of_w(settled, scope).max()))
+
+    def ripple_under_w(self, run: Mask, scope: int) -> Floats:
+        """By slot: a scope's ripple under these orders, which silent servers do not get."""
+        return self._ripple_of_w(~np.where(self.silent, self.top_run, run), scope)
+
+    def _ripple_of_w(self, paused: Mask, scope: int) -> Floats:
+        if self.units.cross(scope):  # Such a unit may be sliced on one side and not on the other.
+            paused = paused & self.inventory.within(scope)
+        pulses = self.draws.pulses(self.units, self._pulse_cap_w, paused)
+        return pulses.ripple_w(self.units.within(scope))
 
     @derived
     def _ripples_w(self) -> dict[int, float]:
