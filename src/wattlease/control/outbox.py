@@ -30,6 +30,8 @@ class StepEffects:
     """Each with its addressee: orders and tasks for relays, and work for stores."""
     decisions: list[WantedEntry] = field(default_factory=list)
     replies: list[tuple[Reply, Outcome]] = field(default_factory=list)
+    shares_recent_power: bool = False
+    """The followers are to get the last seconds' readings, from which baselines are made."""
     switches_to_read: list[str] = field(default_factory=list)
     servers_to_turn_on: list[str] = field(default_factory=list)
     notes: list[tuple[str, dict[str, object]]] = field(default_factory=list)
@@ -59,6 +61,9 @@ class Outbox:
     def deferred(self, reply: Reply) -> Reply:
         """The same reply, but made through the outbox."""
         return lambda outcome: self._open().replies.append((reply, outcome))
+
+    def share_recent_power(self) -> None:
+        self._open().shares_recent_power = True
 
     def read_switch(self, server: str) -> None:
         self._open().switches_to_read.append(server)

@@ -2,11 +2,11 @@
 
 from itertools import cycle
 
-from wattlease.control.leader import Leader
+from wattlease.control.events.standing import ReserveDesk
 from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
+from wattlease.control.power.rehearsal import has_shadow, under_control
 from wattlease.control.power.standby import NO_RESERVES
-from wattlease.control.requests.rehearsal import has_shadow, under_control
 from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.chronicle import HOUR_S, Hour
@@ -23,15 +23,17 @@ LOG_S, RESERVE_LOG_S = 600.0, 30.0
 
 
 class Chronicler:
-    def __init__(self, leader: Leader) -> None:
-        self._leader, now = leader, leader.server_table.since
+    def __init__(self, desk: ReserveDesk, now: LeaseTime) -> None:
+        self._desk, parts = desk, desk.reserves
+        self._ledger, self._clock, self._decisions = parts.ledger, parts.clock, parts.decisions
+        self._schedules, self._baselines = parts.schedules, parts.baselines
         self._sampled_at = self._offered_at = self._logged_at = now
         self._deadlines = cycle(OFFER_DEADLINES_S)
         self._part: Hour | None = None
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        leader, now = self._leader, snapshot.now
-        if now < self._sampled_at + SAMPLE_S or leader.ledger.state.format < FIRST_FORMAT:
+        now = snapshot.now
+        if now < self._sampled_at + SAMPLE_S or self._ledger.state.format < FIRST_FORMAT:
             return
         elapsed_s = int(now - self._sampled_at)
         self._sampled_at += elapsed_s
@@ -44,21 +46,21 @@ class Chronicler:
             self._log(self._part, now)
 
     def _log(self, part: Hour, now: LeaseTime) -> None:
-        self._leader.decisions.append(HourNoted(part))
+        self._decisions.append(HourNoted(part))
         self._part, self._logged_at = None, now
 
     def _sample(self, snapshot: SiteSnapshot, span_s: int) -> Hour:
-        leader, now = self._leader, snapshot.now
+        now = snapshot.now
         power_w = round(float(snapshot.estimate_w.sum(dtype=float)) + snapshot.overhead_w)
-        number = int(leader.clock.seconds(now - span_s / 2) // HOUR_S)
+        number = int(self._clock.seconds(now - span_s / 2) // HOUR_S)
         sample = Hour(number, span_s, power_w * span_s, power_w, power_w)
-        if leader.desk.reserves.live:
-            at, (seen, risks) = leader.clock.calendar(now), leader.desk.status(snapshot)
+        if self._desk.reserves.live:
+            at, (seen, risks) = self._clock.calendar(now), self._desk.status(snapshot)
             short = {risk.id for risk in risks}
             standing = (x.id for x in seen if x.period and x.period[0] <= at < x.period[1])
             sample.available_s = {name: span_s for name in standing if name not in short}
         # While an event is being shed for, the leader's time is the grid's.
-        busy = leader.ledger.state.maintenance or leader.commitments.any_begun(now)
+        busy = self._ledger.state.maintenance or self._schedules.commitments.any_begun(now)
         if now >= self._offered_at + OFFER_S and not busy:
             self._offered_at, deadline_s = now, next(self._deadlines)
             sample.firm_w = {round(deadline_s): int(self._firm_w(snapshot, deadline_s))}
@@ -66,11 +68,11 @@ class Chronicler:
 
     def _firm_w(self, snapshot: SiteSnapshot, deadline_s: float) -> float:
         """Not through the standing offer, for which starts are held back."""
-        leader, now = self._leader, snapshot.now
-        schedule = leader.schedules.current(snapshot).of([]).standing(NO_RESERVES)
+        now = snapshot.now
+        schedule = self._schedules.current(snapshot).of([]).standing(NO_RESERVES)
         if has_shadow(snapshot.inventory, WHOLE_SITE):
             schedule = under_control(schedule)
-        baseline_w = leader.baselines.power_w(snapshot, WHOLE_SITE)
+        baseline_w = self._baselines.power_w(snapshot, WHOLE_SITE)
         due = now + deadline_s
         limit = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, now, due, due + HOUR_S)
         return Admission(schedule, limit).offer().drop_w
