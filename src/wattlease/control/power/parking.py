@@ -112,7 +112,7 @@ class Parking:
         # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
         sizes_gb = np.maximum(load.checkpoint_gb, LEAST_GB * ~load.leaving)
         with_room = fitting(sizes_gb[self.heads], rates.room_gb)
-        sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
+        self.sure = sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
         self.power_w[sure:] = self.power_w[sure]
         rise_s = units.sum(inventory.checkpoint_w) / rates.ramp_w_per_s
         self.work_s = _totals((storage_s + rise_s)[rows])

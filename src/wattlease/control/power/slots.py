@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, insort
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -43,6 +43,24 @@ class Need:
         """Whether the jobs of one are all among the other's, so that they are parked only once."""
         fewer, more = sorted((x.floor.parking.heads[: x.count] for x in (self, other)), key=len)
         return bool(np.isin(fewer, more).all())
+
+    def enlarged_for(self, other: "Need") -> "Need":
+        """With as many more jobs as it takes to have all of the other's, if it can have them."""
+        theirs = other.floor.parking.heads[: other.count]
+        places = np.flatnonzero(np.isin(self.floor.parking.heads, theirs))
+        if not 0 < len(places) == len(theirs) or places[-1] >= self.floor.parking.sure:
+            return self
+        return replace(self, count=max(self.count, int(places[-1]) + 1))
+
+    def length_s(
+        self, until: LeaseTime, ready_by: LeaseTime, paused: Sequence[list[Interval]]
+    ) -> float:
+        """How long its parking takes if it ends then. After a window, every job must resume."""
+        parking = self.floor.parking
+        ends = (end for each in paused for _, end in _last_before(each, until, 2))
+        resumes_all = any(ready_by - self.horizon_s < end < until for end in ends)
+        resume_s = parking.resume_all_s if resumes_all else parking.resume_s
+        return float(parking.work_s[self.count] + resume_s[self.count])
 
     @property
     def short_w(self) -> float:
@@ -113,14 +131,33 @@ class SlotFinder:
         """The slots that have had to go before earlier windows."""
 
     def place(self, need: Need, by: LeaseTime, *paused: list[Interval]) -> Slot:
-        """It ends by `by`, and avoids the times in which its jobs may be `paused`."""
-        parking, due = need.floor.parking, need.limit.due
+        """It ends by `by`, and avoids the times in which its jobs may be `paused`.
+
+        It can share the storage with a later window only by parking all of that window's jobs. So
+        if it would be late otherwise, it parks more than it needs. Without that a target could be
+        refused for being shallower than one that is offered.
+        """
+        slot, storing = self._fitted(need, by, paused)
+        if need.count and slot.late_s > 0:
+            larger = {x.count: x for x in (need.enlarged_for(x.need) for x in self._later)}
+            others = (self._fitted(larger[n], by, paused) for n in sorted(larger) if n > need.count)
+            slot, storing = next((x for x in others if x[0].late_s <= 0), (slot, storing))
+        if need.count and storing is self._storing:
+            insort(storing, (slot.since, slot.until))
+        elif need.count:
+            self._storing = merged([*self._storing, (slot.since, slot.until)])
+        if slot.ready_by < need.limit.due:
+            self._later.append(slot)
+        return slot
+
+    def _fitted(
+        self, need: Need, by: LeaseTime, paused: Sequence[list[Interval]]
+    ) -> tuple[Slot, list[Interval]]:
+        """Its latest slot, and the uses of the storage that it had to avoid."""
+        storing, due = self._storing, need.limit.due
         since, until, free_from, ready_by = by, by, -NEVER, due
         if need.count:
-            ends = (end for each in paused for _, end in _last_before(each, by, 2))
-            resumes_all = any(due - need.horizon_s < x < by for x in ends)
-            resume_s = parking.resume_all_s if resumes_all else parking.resume_s
-            length_s = float(parking.work_s[need.count] + resume_s[need.count])
+            length_s = need.length_s(until, ready_by, paused)
             storing = self._storing_beside(need)
             while until > max(ready_by - need.horizon_s, self._earliest - need.horizon_s):
                 if pausing := _begins_in_the_way(paused, until, length_s):
@@ -130,22 +167,16 @@ class SlotFinder:
                     until = min(taken)
                 else:
                     break
+                length_s = need.length_s(until, ready_by, paused)
             since = until - length_s
             free_from = max(
                 (end for x in paused for _, end in _last_before(x, until)), default=-NEVER
             )
-            if storing is self._storing:
-                insort(storing, (since, until))
-            else:
-                self._storing = merged([*self._storing, (since, until)])
         first = max(self._earliest, ready_by - need.horizon_s)
         blocked = merged(x for each in paused for x in each) if since < first else []
         blocked_s = sum(max(min(end, by) - max(begin, first), 0.0) for begin, end in blocked)
         late_s, blocked_s = first - since, blocked_s * bool(need.count)
-        slot = Slot(need, since, until, free_from, late_s, blocked_s, ready_by)
-        if ready_by < due:
-            self._later.append(slot)
-        return slot
+        return Slot(need, since, until, free_from, late_s, blocked_s, ready_by), storing
 
     def _storing_beside(self, need: Need) -> list[Interval]:
         """Less the time in which later windows park the same jobs, before this one."""
