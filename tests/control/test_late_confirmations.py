@@ -1,7 +1,11 @@
-"""With every relay stalled for a whole deadline, no order can arrive, and nothing is promised."""
+"""A one-second offer stands while orders are obeyed in time, and is refused if they are not."""
+
+import pytest
 
 from tests.control.live import LiveSite
 from wattlease.model import api
+from wattlease_lab.backends.simulated.network import NetworkConditions
+from wattlease_lab.scenario.schema import JobGroup
 
 
 def test_a_one_second_offer_is_refused_while_every_relay_is_short_of_cpu_and_taken_afterwards():
@@ -17,3 +21,55 @@ def test_a_one_second_offer_is_refused_while_every_relay_is_short_of_cpu_and_tak
     assert live.ask(api.GetEvent("e")).verdict == "none"
     assert live.status().work_share > 0.99
     live.assert_kept(live.take_offer("again", 1))
+
+
+def sliced_site_with_its_budget_spent():
+    jobs = (
+        JobGroup("work", 48, pause="default", least_run=0.1),
+        JobGroup("work", 12, pausable=False),
+    )
+    live = LiveSite(60, jobs=jobs)
+    live.wait(12)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers[:3])
+    return live
+
+
+def assert_truly_kept(live, event):
+    live.wait(12)
+    power_mw = live.window_mw(event.due, event.end)
+    assert power_mw.max() <= 1.03 * event.target_mw and power_mw.mean() <= event.target_mw
+    assert live.ask(api.GetEvent(event.id)).verdict in ("kept", "unknown")
+
+
+def hold_messages(live, senders, receivers, for_s):
+    names = frozenset(process.name for process in getattr(live.cluster, receivers))
+    live.cluster.network.conditions += [
+        NetworkConditions(node=process.name, receivers=names, held_until=live.world.now + for_s)
+        for process in getattr(live.cluster, senders)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("senders", "receivers"), [("servers", "relays"), ("relays", "controllers")]
+)
+def test_an_order_that_was_obeyed_at_once_counts_so_however_late_its_report_is(senders, receivers):
+    live = sliced_site_with_its_budget_spent()
+    hold_messages(live, senders, receivers, 0.9)
+    assert_truly_kept(live, live.take_offer("e", 1, hold_s=5))
+
+
+@pytest.mark.parametrize("late_s", [0.5, 0.64])
+def test_the_first_orders_are_enough_though_they_take_all_the_time_that_the_offer_allows(late_s):
+    live = sliced_site_with_its_budget_spent()
+    servers = frozenset(server.name for server in live.cluster.servers)
+    live.cluster.network.conditions.append(NetworkConditions(receivers=servers, distance_s=late_s))
+    event = live.take_offer("e", 1, hold_s=5)
+    live.cluster.network.conditions.clear()
+    assert_truly_kept(live, event)
+
+
+def test_an_order_that_arrives_too_late_for_power_to_fall_is_not_counted():
+    live = sliced_site_with_its_budget_spent()
+    offer_mw = live.event("?", 1, drop_mw=99).feasible_mw
+    hold_messages(live, "relays", "servers", 0.88)
+    assert live.event("e", 1, drop_mw=offer_mw).result == "refused"

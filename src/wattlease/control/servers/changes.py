@@ -44,7 +44,9 @@ class Changes:
         self._error_samples = np.zeros(count, np.float32)
         self._sampled_at = np.full(count, LONG_AGO)
         self.at = np.full(count, LONG_AGO)
-        """When the last change began."""
+        """When the last change was heard of."""
+        self.head_start_s = np.zeros(count, np.float32)
+        """How long before that it is known to have begun."""
         self.was_w = np.zeros(count, np.float32)
         """Its level then."""
         self.from_w = np.zeros(count, np.float32)
@@ -162,6 +164,17 @@ class Changes:
         at = at[self.at[at] > standing.heard[at] - stopped_s[at] + DATED_S]
         frozen_at = standing.heard[at] - stopped_s[at] + DATED_S / 2
         self.at[at], self.was_w[at] = frozen_at, draws.high_w[at]
+
+    def date_orders(self, before_at: Floats, obeyed_at: Floats, draws: Draws) -> None:
+        """Count a new change from when it was obeyed. `before_at` is `at` as the last look left it.
+
+        `was_w` is the level when the change was heard of. That is also the level when it began
+        only if the change before it was over by then.
+        """
+        if len(new := np.flatnonzero(self.at != before_at)):
+            settle_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
+            steady_at = before_at[new] + settle_s + draws.stop.lag_s[new]
+            self.head_start_s[new] = (self.at[new] - np.maximum(obeyed_at[new], steady_at)).clip(0)
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""

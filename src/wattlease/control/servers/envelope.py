@@ -98,7 +98,9 @@ class Envelope:
         above_w -= np.minimum(cap_w, (low_w + high_w) / 2)
         above_w *= np.where(self.top_run[unsure], 1, draws.running_share[unsure])
         lapsed = self.standing.silent[unsure] & (self.lapse_at[unsure] < at)
-        since = np.where(lapsed, self.lapse_at[unsure], self.changes.at[unsure])
+        since = np.where(
+            lapsed, self.lapse_at[unsure], (self.changes.at - self.changes.head_start_s)[unsure]
+        )
         left = cap_left(ratings, at - since)
         lapsing_w = self.top_w[unsure] - self.leaseless_w[unsure] if lapsed.any() else 0
         fall_w = np.where(lapsed, lapsing_w, self._falls_w[1])
@@ -199,7 +201,7 @@ class Envelope:
         if not len(unsure):
             return Outlook(level_w, Risks.none())
         ratings, changes = self.inventory.ratings, self.changes
-        elapsed_s = at - changes.at[unsure]
+        elapsed_s = at - changes.at[unsure] + changes.head_start_s[unsure]
         left, chance = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
         unstopped = stop_left(ratings, elapsed_s - self.draws.stop.lag_s[unsure])
         by_stop_w, by_cap_w, failed_w = self._falls_w

@@ -112,6 +112,7 @@ class Estimator:
         level_w = models.most.level_w(standing.cap_w, standing.running)
         changes.note(standing, models.most, level_w, readings["draw_w"])
         changes.date_freezes(standing, models.most, readings["stopped_s"])
+        changes.date_orders(self._known.changes.at, self._server_table.obeyed_at, models.most)
         envelope = self._envelope(standing, models, level_w)
         snapshot = self._snapshot(
             envelope, models.likely, measured, self._guess_w(envelope, models)

@@ -104,6 +104,7 @@ class Grants:
         link.offset_s = min(drifted_s, now - digest.stamp)
         link.stamp, link.heard_at, self._lost[index] = digest.stamp, now, False
         link.sensors, link.reaches = digest.sensors, digest.reaches
+        self._server_table.hear_dates(digest.readings, digest.changed_by, link.offset_s)
         self._server_table.hear(index, digest.readings, link.offset_s)
         behind = digest.table_number != link.table_number
         link.behind_since = min(link.behind_since, now) if behind else NEVER

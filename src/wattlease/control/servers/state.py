@@ -35,6 +35,8 @@ class ServerTable:
         self.sequence = np.ones(count, np.uint32)
         self.owed_since = np.full(count, now)
         """When the oldest urgent order that it has not acknowledged was given."""
+        self.obeyed_at = np.full(count, LONG_AGO)
+        """A time by which it was in the state that it last reported."""
         self.raise_from = np.zeros(count, np.uint32)
         self.raise_until = np.zeros(count)
         self.rise_cap_w = np.zeros(count, np.float32)
@@ -55,6 +57,25 @@ class ServerTable:
         """The servers that renew their own leases, by their newest reports."""
         spared: Mask = (self.spared_at >= self.readings["heard"]) & (self.spared_at > LONG_AGO)
         return spared
+
+    def hear_dates(self, packed: bytes, changed_by: bytes, offset_s: float) -> None:
+        """Note when the servers of these readings obeyed their orders. Call it before `hear`.
+
+        An agent's own date is believed only for an order that it owes an answer to, and only if it
+        has neither restarted nor lapsed meanwhile. Otherwise a change counts from when it is heard.
+        """
+        rows = np.frombuffer(packed, leases.READING_FIELDS)
+        servers, at = rows["server"].astype(np.intp), rows["heard"] + offset_s
+        owed_since, timing = self.owed_since[servers], self._timing
+        if len(changed_by) == at.nbytes and (owed_since < at).any():
+            drifted_s = 2 * timing.drift * (timing.lease_s + timing.renew_s)
+            own_at = np.frombuffer(changed_by, "<d") + (offset_s + drifted_s)
+            own_at = np.maximum(own_at, np.maximum(owed_since, at - timing.renew_s))
+            believed = own_at < at
+            for name in ("session", "lapses"):
+                believed &= rows[name] == self.readings[name][servers]
+            at = np.where(believed, own_at, at)
+        self.obeyed_at[servers] = np.maximum(self.obeyed_at[servers], at)
 
     def acknowledged(self, servers: Ints) -> Mask:
         in_term = np.equal(self.readings["term"][servers], self.term)
