@@ -4,17 +4,21 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, Ints, Mask, between, excess, select
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
+from wattlease.model.draws import level_under_cap_w
 from wattlease.model.leases import Phase
 from wattlease.model.slices import PERIOD_S
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
+SMALL = 0.1
+"""Of the ramp limit. Raises of this size waste little of it, though each is granted whole."""
 
 
 @dataclass
@@ -51,78 +55,137 @@ def wanted_raises(
 
     Paused servers among `first` go before all others. Some of those must run for `parking`.
     """
-    inventory, units, draws = snapshot.inventory, snapshot.units, snapshot.draws
-    server_table, goal_w = snapshot.envelope.server_table, plan.cap_w
-    below = ~snapshot.run | (goal_w > snapshot.cap_w + 1)
-    below &= snapshot.responsive & snapshot.current & (snapshot.flags & leases.LEASED != 0)
-    below &= plan.run | (unlaunched(snapshot) & half_launched(snapshot))
-    below &= ~snapshot.allocations.stopping & (server_table.rise_cap_w == 0)
-    launched = (snapshot.phase >= Phase.READY) & (snapshot.phase <= Phase.HELD)
-    below &= launched | (snapshot.allocations.unregistered & (snapshot.phase == Phase.EMPTY))
-    # Raising a cap that does not work would only hide that it does not.
-    below &= ~(draws.capless & snapshot.run & plan.priced)
-    # Ranks that wait for another rise with it, and must do so under the caps that they have now.
-    below &= ~(snapshot.run & units.servers(units.tally(launched & ~snapshot.run) > 0))
-    # A job resumed or launched under a cap that is still falling would overshoot its charge.
-    settled = snapshot.changed_at + snapshot.ratings.cap_check_s < snapshot.now
-    settled &= snapshot.top_cap_w <= snapshot.cap_w + 1
-    below &= snapshot.run | settled
-    # A gang starts together, so no rank is launched until all have their shards.
-    waits = (snapshot.phase < Phase.READY) | (
-        (snapshot.phase == Phase.READY) & ~settled & ~snapshot.run
-    )
-    unready = units.tally(~snapshot.current | waits) > 0
-    below &= ~(units.servers(unready) & (snapshot.phase == Phase.READY))
-    at = np.flatnonzero(below)
-
-    goal_w, from_w, resumes = goal_w[at], snapshot.cap_w[at], ~snapshot.run[at]
-    low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], inventory.idle_w[at]
-    # A cap also holds back what a checkpoint that is being written would add.
-    peak_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * (snapshot.phase[at] == Phase.SAVING)
-    # One that sits at a cap just above its old peak has come to want more while it was held down.
-    outgrown = (from_w >= peak_w - 1) & (
-        server_table.readings["draw_w"][at] > (high_w + peak_w) / 2
-    )
-    known = snapshot.measured[at] & ~(outgrown & ~resumes)
-    most_w = np.minimum(np.where(known, peak_w, np.inf), inventory.peak_w[at])
-    # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
-    above = settled[at] & (from_w >= most_w - 1)
-    step_w = np.where(above, goal_w, np.clip(most_w, from_w, np.maximum(goal_w, from_w)))
-    # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
-    cap_w = np.maximum(np.where(resumes, from_w, step_w), inventory.min_cap_w[at])
-    capless = draws.capless[at]
-
-    def level_w(under_w: Floats) -> Floats:
-        under_w = np.where(capless, high_w, under_w)
-        return (np.minimum(low_w, under_w) + np.minimum(high_w, under_w)) / 2
-
-    stopped_w = draws.stopped_w(snapshot.cap_w)[at]
-    # The ramp charges a resume from the mean of its slices, since their ripple has its own room.
-    # A stop is measured for its worst, so here it counts as rated, and as whole if it is unknown.
-    lowest_w = idle_w + (level_w(from_w) - idle_w) * draws.duty[at] * rippling(draws)[at]
-    rise_w = level_w(cap_w) - np.where(resumes, stopped_w, level_w(from_w))
-    quick_w = resumes * (np.where(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
-    # One reading over its cap does not prove that a raise will have no effect.
-    slow_w = np.maximum(np.minimum(most_w, cap_w) - from_w, 0)
-
-    row = units.row[at]
-    share = np.maximum((level_w(from_w) - idle_w) / ((low_w + high_w) / 2 - idle_w), 1e-3)
-    slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[at]]
-    worth = snapshot.allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
-    worth *= np.where(resumes, 1, slowdown) * np.where(first[at] & resumes, 1e6, 1)
+    at = _raisable(snapshot, plan, fine)
+    if not len(at):
+        return Raises(at, *np.zeros((4, 0)))
+    raises = _next_steps(snapshot, at, plan.cap_w[at])
+    if (raises.quick_w + raises.slow_w).sum() > _two_steps_w(snapshot):
+        sure_w = _sure_caps_w(snapshot, raises, plan)
+        raises = _next_steps(snapshot, at, np.minimum(plan.cap_w[at], sure_w))
+    step_w = raises.cap_w - snapshot.cap_w[at]
+    worthwhile = (step_w > 1) & _is_worth_an_order(snapshot, plan, fine, at, step_w)
+    chosen = np.flatnonzero(worthwhile | ~snapshot.run[at])
+    row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
     # A gang gains nothing until all its servers have risen, so they go together.
-    job_worth = np.zeros(units.count)
+    job_worth = np.zeros(snapshot.units.count)
     np.maximum.at(job_worth, row, worth)
-    free = ~plan.priced[at]
-    large = cap_w - from_w > WORTH_AN_ORDER * high_w
-    fine = fine[at] & snapshot.rested[at]
-    matters = (from_w < high_w) | (goal_w >= inventory.peak_w[at])
-    worthwhile = resumes | large | (matters & (free | fine))
-    worthwhile &= resumes | (cap_w > from_w + 1)
-    order = np.lexsort((row, -job_worth[row]))
-    order = order[worthwhile[order]]
-    raises = Raises(at[order], cap_w[order], rise_w[order], quick_w[order], slow_w[order])
-    return _with_waiting_ranks(raises, snapshot, parking)
+    order = chosen[np.lexsort((row[chosen], -job_worth[row[chosen]]))]
+    return _with_waiting_ranks(raises[order], snapshot, parking)
+
+
+def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
+    """The servers that are far enough below the plan, and are fit to take a raise now."""
+    units, allocations, changes = snapshot.units, snapshot.allocations, snapshot.envelope.changes
+    short_w = plan.cap_w - snapshot.cap_w
+    below = (~snapshot.run | (short_w > 1)) & snapshot.responsive & snapshot.current
+    below &= plan.run | (unlaunched(snapshot) & half_launched(snapshot))
+    at = np.flatnonzero(below & ~allocations.stopping & ~snapshot.envelope.standing.rising)
+    at = at[~snapshot.run[at] | _is_worth_an_order(snapshot, plan, fine, at, short_w[at])]
+    if not len(at):
+        return at
+    run, phase, row = snapshot.run[at], snapshot.phase, units.row[at]
+    launched = (phase >= Phase.READY.value) & (phase <= Phase.HELD.value)
+    fit = launched[at] | (allocations.unregistered[at] & (phase[at] == Phase.EMPTY.value))
+    fit &= snapshot.flags[at] & leases.LEASED != 0
+    # Raising a cap that does not work would only hide that it does not.
+    fit &= ~(run & snapshot.draws.capless[at] & plan.priced[at])
+    # Ranks that wait for another rise with it, and must do so under the caps that they have now.
+    fit &= ~(run & (units.tally(launched & ~snapshot.run) > 0)[row])
+    # A new cap would put off the rest of the last one's rise, past the time that it has claimed.
+    young = snapshot.changed_at[at] + snapshot.ratings.cap_settle_s > snapshot.now
+    fit &= ~(run & young & (changes.from_w[at] < snapshot.cap_w[at] - 1))
+    # A job resumed or launched under a cap that is still falling would overshoot its claim.
+    at_rest = snapshot.run | _is_settled(snapshot, slice(None))
+    # A gang starts together, so no rank is launched until all have their shards.
+    ready = phase == Phase.READY.value
+    unready = units.tally(~snapshot.current | (phase < Phase.READY.value) | (ready & ~at_rest)) > 0
+    return at[fit & at_rest[at] & ~(ready[at] & unready[row])]
+
+
+def _is_worth_an_order(
+    snapshot: SiteSnapshot, plan: Plan, fine: Mask, at: Ints, step_w: Floats
+) -> Mask:
+    """A small step of a cap is worth one only where no limit is tight, and it changes something."""
+    high_w = snapshot.draws.high_w[at]
+    matters = (snapshot.cap_w[at] < high_w) | (plan.cap_w[at] >= snapshot.inventory.peak_w[at])
+    loose = ~plan.priced[at] | (fine[at] & snapshot.rested[at])
+    return (step_w > WORTH_AN_ORDER * high_w) | (matters & loose)
+
+
+def _is_settled(snapshot: SiteSnapshot, at: Ints | slice) -> Mask:
+    settled = snapshot.changed_at[at] < snapshot.now - snapshot.ratings.cap_check_s
+    return settled & (snapshot.top_cap_w[at] <= snapshot.cap_w[at] + 1)
+
+
+def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
+    """A paused server is resumed under the cap that it has. Another's cap nears its goal."""
+    inventory, draws = snapshot.inventory, snapshot.draws
+    from_w, resumes, most_w = snapshot.cap_w[at], ~snapshot.run[at], _most_wanted_w(snapshot, at)
+    low_w, high_w, capless = draws.low_w[at], draws.high_w[at], draws.capless[at]
+    # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
+    above = _is_settled(snapshot, at) & (from_w >= most_w - 1)
+    step_w = select(above, goal_w, between(most_w, from_w, np.maximum(goal_w, from_w)))
+    # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
+    cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
+    was_w, level_w = (
+        level_under_cap_w(low_w, high_w, select(capless, high_w, x)) for x in (from_w, cap_w)
+    )
+    # One reading over its cap does not prove that a raise will have no effect.
+    quick_w, slow_w = np.zeros_like(from_w), excess(np.minimum(most_w, cap_w) - from_w)
+    if resumes.any():
+        # A resume claims from the mean of its slices, since their ripple has its own claim. A stop
+        # is measured for its worst, so here it counts as rated, and as whole if it is unknown.
+        idle_w = inventory.idle_w[at]
+        lowest_w = idle_w + (was_w - idle_w) * draws.duty[at] * rippling(draws)[at]
+        quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
+        was_w = select(resumes, draws.stopped_w(snapshot.cap_w)[at], was_w)
+    return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
+
+
+def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
+    """The most that each one's job can draw with no cap: its peak, unless the job is known."""
+    inventory, high_w = snapshot.inventory, snapshot.draws.high_w[at]
+    # A cap also holds back what a checkpoint that is being written would add.
+    saving = snapshot.phase[at] == Phase.SAVING.value
+    most_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * saving
+    # One that sits at a cap just above its old peak has come to want more while it was held down.
+    outgrown = snapshot.run[at] & (snapshot.cap_w[at] >= most_w - 1)
+    outgrown &= snapshot.envelope.server_table.readings["draw_w"][at] > (high_w + most_w) / 2
+    known = snapshot.measured[at] & ~outgrown
+    return np.minimum(select(known, most_w, np.inf), inventory.peak_w[at])
+
+
+def _two_steps_w(snapshot: SiteSnapshot) -> float:
+    """With this much to raise, a cap's first step has settled before the ramp runs out of work."""
+    return ramp_limit.top_pace_w_per_s(snapshot.inventory.site) * snapshot.ratings.cap_check_s
+
+
+def _sure_caps_w(snapshot: SiteSnapshot, raises: Raises, plan: Plan) -> Floats:
+    """Where each cap stops first while many wait: at what its job is sure to draw.
+
+    Up to there, each watt that it claims in the ramp is a watt that comes back. The rest of the way
+    is claimed for a swing's top and for what estimates miss, and mostly goes unused. A server that
+    is large beside the limit has to wait for its turn anyway, so it takes only one.
+    """
+    at, largest_w = raises.servers, ramp_limit.largest_step_w(snapshot.inventory.site)
+    sure_w = snapshot.likely.low_w[at]
+    stops = snapshot.measured[at] & ~plan.priced[at] & (raises.slow_w < SMALL * largest_w)
+    stops &= sure_w - snapshot.cap_w[at] > WORTH_AN_ORDER * sure_w
+    return select(stops, sure_w, np.inf)
+
+
+def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:
+    """The work that each raise gains, for each watt that it claims in the ramp."""
+    at, draws, allocations = raises.servers, snapshot.draws, snapshot.allocations
+    low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], snapshot.inventory.idle_w[at]
+    level_w = level_under_cap_w(
+        low_w, high_w, select(draws.capless[at], high_w, snapshot.cap_w[at])
+    )
+    share = np.maximum((level_w - idle_w) / ((low_w + high_w) / 2 - idle_w), 1e-3)
+    slowdown = snapshot.profiles.slowdown[allocations.workload[at]]
+    worth = allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
+    used = (raises.level_w + 1) / (raises.slow_w + 1)
+    return worth * select(snapshot.run[at], slowdown * used, 1 + 1e6 * first[at])
 
 
 def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, parking: Mask) -> Raises:
