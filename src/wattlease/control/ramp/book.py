@@ -155,6 +155,9 @@ class RampBook:
         """Whatever this cause was waiting for is no longer wanted."""
         self._waits.pop(cause, None)
 
+    def has_waits(self, now: LeaseTime) -> bool:
+        return any(now < wait.until for wait in self._waits.values())
+
     def is_outranked(self, priority: Priority, now: LeaseTime) -> bool:
         return any(wait.priority > priority and now < wait.until for wait in self._waits.values())
 

@@ -16,6 +16,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.stop_curves import AT_WORK
+from wattlease.model.timing import LeaseTime
 
 SHARE = 0.5
 """Of the book's room: the most that routine saves may claim, unless one job alone needs more."""
@@ -26,6 +27,9 @@ PATIENCE_S = 60.0
 """A job that stays low for this long after its save is taken to want no more."""
 LINGER_S = 1.0
 """Its rise may have come just before the reading that shows it, and is part of a whole second."""
+RAISES_TURN = 4.0
+"""Once saves have kept a rise out, rises that still wait get the book for this many times as long,
+up to `PATIENCE_S`. To alternate one for one would bring back one server for each save."""
 CAP_TRIES = 4
 """A save waits for this many checks of its cap. After that the job's work comes before the ramp."""
 
@@ -46,6 +50,8 @@ class SaveClaims:
         """Its move was dropped, and it has yet to be given a claim, or has been."""
         self._unheard = np.ones(servers, bool)
         """This leader has yet to hear from it."""
+        self._watched_at, self._owed_s = book.since, 0.0
+        """For how much longer it is the rises' turn."""
         self.claimed_w = 0.0
 
     def watch(self, snapshot: SiteSnapshot) -> None:
@@ -60,6 +66,7 @@ class SaveClaims:
             self._follow(at, snapshot)
         claimed = np.flatnonzero(self._claimed_until > snapshot.now)
         self.claimed_w = float(_rise_w(snapshot, claimed).sum())
+        self._take_turns(snapshot.now)
 
     def claim_saves(
         self, heads: Ints, snapshot: SiteSnapshot, pressing: Mask, raises_wait: bool
@@ -70,7 +77,7 @@ class SaveClaims:
         the room, or unbroken saves would keep it out for ever.
         """
         book, now, new = self._book, snapshot.now, ~self._unbegun[heads]
-        new &= not (book.is_held_up_by_overdue(now) and self._are_brief(snapshot))
+        new &= not ((self._owed_s or book.is_held_up_by_overdue(now)) and self._are_brief(snapshot))
         new &= not book.is_outranked(Priority.ORDINARY, now)
         new &= pressing | (book.free_w(now) >= SHARE * book.room_w)
         self._claim(heads[new], snapshot, pressing[new] | (not raises_wait))
@@ -148,10 +155,12 @@ class SaveClaims:
         others_w = np.maximum(standing.swings.total_w - size * snapshot.step_w[at], 0)
         beside_w = np.minimum(standing.swings.wild_w, others_w) + standing.ripple_w
         largest_w = ramp_limit.largest_step_w(inventory.site)
-        needed = size * (snapshot.draws.high_w[at] - idle_w) + beside_w > largest_w
-        helps = (size * (least_w - idle_w) <= largest_w) & (least_w < snapshot.draws.high_w[at])
-        cap_w = idle_w + (ramp_limit.step_beside_w(inventory.site, 0) - beside_w) / size
-        return np.where(needed & helps, np.maximum(cap_w, least_w), NEVER)
+        # If no cap leaves room for a swing at the same moment, the return should still fit alone.
+        room_w = largest_w - beside_w * (size * (least_w - idle_w) + beside_w <= largest_w)
+        helps = size * (least_w - idle_w) <= room_w
+        helps &= room_w < size * (snapshot.draws.high_w[at] - idle_w)
+        cap_w = idle_w + ramp_limit.USABLE * room_w / size
+        return np.where(helps, np.maximum(cap_w, least_w), NEVER)
 
     def _follow(self, at: Ints, snapshot: SiteSnapshot) -> None:
         now, readings = snapshot.now, snapshot.envelope.server_table.readings
@@ -168,6 +177,13 @@ class SaveClaims:
         until = np.where(claims, NEVER, np.minimum(self._claimed_until[at], now + LINGER_S))
         self._claimed_until[at] = np.where(stays, until, LONG_AGO)
 
+    def _take_turns(self, now: LeaseTime) -> None:
+        elapsed_s, self._watched_at = now - self._watched_at, now
+        if self.claimed_w and self._book.is_held_up_by_overdue(now):
+            self._owed_s = min(self._owed_s + RAISES_TURN * elapsed_s, PATIENCE_S)
+        else:
+            self._owed_s = max(self._owed_s - elapsed_s, 0.0) * self._book.has_waits(now)
+
     def _lately_saved(self, snapshot: SiteSnapshot) -> Mask | bool:
         """Of the servers that are heard for the first time: the log shows a save that just ended.
 
@@ -177,7 +193,10 @@ class SaveClaims:
             return False
         self._unheard &= ~new
         units, saved_s = snapshot.units, snapshot.allocations.saved_s
-        return new & units.servers(saved_s[units.heads] > snapshot.calendar_s - PATIENCE_S)
+        new &= units.servers(saved_s[units.heads] > snapshot.calendar_s - PATIENCE_S)
+        at = np.flatnonzero(new)
+        new[at] = ~_at_work(snapshot.envelope.mean_w[at], snapshot, at, NEVER)
+        return new
 
     def _are_brief(self, snapshot: SiteSnapshot) -> bool:
         """Whether the saves that have claims may be expected to give them up soon."""
