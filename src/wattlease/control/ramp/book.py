@@ -100,7 +100,8 @@ class RampBook:
         self._waits: dict[Cause, _Wait] = {}
         self._inherit()
         # Until the site has been looked at, its swings may be of any size.
-        self.stand(StandingClaims(Swings(*np.full(3, np.inf))), site.ratings, now)
+        wide_w = max(HOPELESS) * self._second.limit_w
+        self.stand(StandingClaims(Swings(wide_w, wide_w)), site.ratings, now)
 
     def _inherit(self) -> None:
         """The last leader may have been filling every window until this one took over."""

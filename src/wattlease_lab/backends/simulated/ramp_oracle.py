@@ -6,65 +6,55 @@ on a quiet site.
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
-import numpy as np
-
-from wattlease.control.ramp.book import RampBook
-from wattlease.model.site import Site
+from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.checks.findings import Finding, Gap
-from wattlease_lab.checks.ramp import FIRST_BEATS_S
-from wattlease_lab.plant.plant import Plant
+from wattlease_lab.checks.ramp import FIRST_BEATS_S, POWER_BACK_S
+from wattlease_lab.plant.record import MeterSample
+from wattlease_lab.record import DrillRecord, FaultLine
 
 SECOND_STEPS = 21
 """The first and the last of this many steps are just under a second apart."""
-NEWS_STEPS = 10
-"""A standing claim is renewed once a round, so it may be this much behind the plant."""
+NEWS_STEPS = 5
+"""Standing claims are renewed once a round, so they may be this much ahead of the plant."""
+
+
+class _Breach(NamedTuple):
+    sample: MeterSample
+    rise_w: float
+    claimed_w: float
 
 
 class RampOracle:
-    def __init__(self, site: Site, plant: Plant, rated: bool) -> None:
-        """The book's claims are hard only on hardware that is as `rated`."""
-        self._plant, self._rated = plant, rated
-        self._idle_w = np.array([site.type_named[each.type].idle_w for each in site.servers])
+    def __init__(self) -> None:
         self._power_w: deque[float] = deque(maxlen=SECOND_STEPS)
         self._standing_w: deque[float] = deque(maxlen=SECOND_STEPS + NEWS_STEPS)
-        self._breaches: list[tuple[float, float, float]] = []
-        """When, the true rise, and what the book had."""
-        self._draws_w = plant.draws().copy()
-        self._outside = np.zeros(len(site.servers), bool)
-        self._owed_w = 0.0
+        self._breaches: list[_Breach] = []
 
-    def step(self, t_s: float, book: RampBook | None, now: float, crashed: Sequence[int]) -> None:
-        """`book` is the leader's, if there is one that is governing, and `now` is by its clock."""
-        self._power_w.append(self._owed_power_w(crashed))
-        if book is None or not self._rated:
+    def step(self, sample: MeterSample, controller: ControllerProcess | None) -> None:
+        """`controller` is the one that leads. With none there is no book, only the ramp check."""
+        if controller is None or controller.core.leader is None:
             self._power_w.clear()
             return
+        book = controller.core.leader.ramp.book
+        self._power_w.append(sample.site_w)
         self._standing_w.append(book.most_unordered_w)
-        rise_w = self._power_w[-1] - min(self._power_w)
+        rise_w = sample.site_w - min(self._power_w)
         if rise_w > (claimed_w := max(self._standing_w)):
-            claimed_w += book.most_ordered_w(now)
+            claimed_w += book.most_ordered_w(controller.clock.read())
             if rise_w > claimed_w:
-                self._breaches.append((t_s, rise_w, claimed_w))
+                self._breaches.append(_Breach(sample, rise_w, claimed_w))
 
-    def findings(self, gaps: Sequence[Gap]) -> list[Finding]:
-        """The first breach. As in the ramp check, the first beats of a gap are excused."""
-        for t_s, rise_w, claimed_w in self._breaches:
+    def check(self, record: DrillRecord, gaps: Sequence[Gap], boot_w: float) -> Iterator[Finding]:
+        """The first breach. Like the ramp check, it excuses first beats and crashes' boots."""
+        boots = [x for x in record.lines(FaultLine) if (x.kind, x.phase) == ("crash", "end")]
+        for sample, rise_w, claimed_w in self._breaches:
+            t_s = sample.t_s
             pulses_w = {x.server: x.pulse_w for x in gaps if 0 <= t_s - x.t_s <= FIRST_BEATS_S}
-            if rise_w > claimed_w + sum(pulses_w.values()):
+            booted = sum(len(x.names) for x in boots if 0 <= t_s - x.t_s <= POWER_BACK_S)
+            if rise_w > claimed_w + sum(pulses_w.values()) + booted * boot_w:
                 powers = f"power rose by {rise_w:.0f} W, and it had claims for {claimed_w:.0f} W"
-                return [Finding("ramp book", f"the book was wrong at {t_s:.2f} s: {powers}")]
-        return []
-
-    def _owed_power_w(self, crashed: Sequence[int]) -> float:
-        """The site's power, less the changes that are not the controller's.
-
-        Those are the boots of servers that get their power back, and load of no known job while
-        it is under its cap.
-        """
-        plant, was_w, was_outside = self._plant, self._draws_w, self._outside
-        self._draws_w, self._outside = plant.draws().copy(), np.zeros_like(was_outside)
-        self._outside[list(crashed)] = True
-        self._owed_w += float((self._draws_w - was_w)[~(self._outside | was_outside)].sum())
-        return self._owed_w
+                yield Finding("ramp book", f"the book was wrong at {t_s:.2f} s: {powers}")
+                return
