@@ -1,9 +1,11 @@
 """A gang whose step at its lowest cap fits the ramp limit, and whose whole step does not."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.control.power.test_ramp import steepest_w
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
@@ -27,3 +29,37 @@ def test_a_gang_that_idles_in_its_save_comes_back_within_the_limit():
         live.wait(3)
     power_w = np.array([sample.site_w for sample in live.cluster.samples if sample.t_s > 0])
     assert (power_w[20:] - power_w[:-20]).max() <= LIMIT_W
+    live.wait(10)
+    assert live.power_mw() * 1e6 == pytest.approx(3 * WORK.busy_w + 3 * GPU.idle_w)
+
+
+@pytest.mark.parametrize("idle_s", [0.1, 4])
+def test_a_new_leader_keeps_the_cap_of_a_gang_that_has_yet_to_come_back(idle_s):
+    """By the longer time the save is over, and only the log shows that there was one."""
+    jobs = (JobGroup("work", 1, nodes=3, checkpoint_every_s=1e6),)
+    live = LiveSite(6, jobs=jobs, layout={"ramp_mw_per_s": LIMIT_W / 1e6})
+    physics, gang = live.cluster.plant.physics, live.leader.allocations.servers_of[1]
+    live.wait(60)
+    live.send(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    while not physics.moving[gang].any():
+        live.wait(0.01)
+    for column in gang:
+        physics.load(column, replace(WORK, busy_w=GPU.idle_w), 0.0)
+    live.wait(idle_s)
+    live.cluster.leader().kill()
+    live.wait(15)
+    for column in gang:
+        physics.load(column, WORK, 0.0)
+    live.wait(10)
+    assert steepest_w(live, 0) <= LIMIT_W
+    assert live.power_mw() * 1e6 == pytest.approx(3 * WORK.busy_w + 3 * GPU.idle_w)
+
+
+def test_a_gang_whose_caps_do_nothing_still_saves():
+    jobs = (JobGroup("work", 1, nodes=3, checkpoint_every_s=1e6),)
+    live = LiveSite(6, jobs=jobs, layout={"ramp_mw_per_s": LIMIT_W / 1e6})
+    live.cluster.plant.physics.stuck[:] = True
+    last = live.leader.ledger.state.jobs[1].checkpoint.number
+    live.send(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    live.wait(15)
+    assert live.leader.ledger.state.jobs[1].checkpoint.number > last

@@ -48,8 +48,10 @@ class SaveClaims:
         """It has its claim, and waits for its cap to bite or for earlier rises to land."""
         self._holding, self._returning = np.zeros((2, servers), bool)
         """Its move was dropped, and it has yet to be given a claim, or has been."""
-        self._unheard = np.ones(servers, bool)
-        """This leader has yet to hear from it."""
+        self._unsure = np.ones(servers, bool)
+        """It has not been read since an earlier leader's last order could have taken effect."""
+        self._guessed = np.zeros(servers, bool)
+        """Its claim is for a save that an earlier leader may have begun."""
         self._watched_at, self._owed_s = book.since, 0.0
         """For how much longer it is the rises' turn."""
         self.claimed_w = 0.0
@@ -59,13 +61,13 @@ class SaveClaims:
         heard = snapshot.responsive & snapshot.current
         saving = (snapshot.phase == Phase.SAVING) & ~self._holding
         saving |= (snapshot.phase == Phase.HELD) & self._returning
-        saving = np.flatnonzero((saving | self._lately_saved(snapshot)) & heard)
+        saving = np.flatnonzero(saving & heard)
         self._open(saving[self._token[saving] != snapshot.allocations.token[saving]], snapshot)
         self._saving_at[saving] = snapshot.now
+        self._inherit(snapshot)
         if len(at := np.flatnonzero(self._token != 0)):
             self._follow(at, snapshot)
-        claimed = np.flatnonzero(self._claimed_until > snapshot.now)
-        self.claimed_w = float(_rise_w(snapshot, claimed).sum())
+        self.claimed_w = self._claimed_w(snapshot)
         self._take_turns(snapshot.now)
 
     def claim_saves(
@@ -137,7 +139,7 @@ class SaveClaims:
 
     def _open(self, at: Ints, snapshot: SiteSnapshot) -> None:
         if len(at):
-            self._token[at] = snapshot.allocations.token[at]
+            self._token[at], self._guessed[at] = snapshot.allocations.token[at], False
             self._asked_at[at] = self._saving_at[at] = snapshot.now
             self._before_w[at], self.ceiling_w[at] = NEVER, self._fitting_cap_w(at, snapshot)
 
@@ -184,19 +186,32 @@ class SaveClaims:
         else:
             self._owed_s = max(self._owed_s - elapsed_s, 0.0) * self._book.has_waits(now)
 
-    def _lately_saved(self, snapshot: SiteSnapshot) -> Mask | bool:
-        """Of the servers that are heard for the first time: the log shows a save that just ended.
+    def _inherit(self, snapshot: SiteSnapshot) -> None:
+        """Claim room for the jobs that an earlier leader may have asked to save, and that read low.
 
-        Such a job may still be starting again, though its reports no longer say that it saves.
+        Such a job may still be starting again, though its reports no longer say that it saves. The
+        log shows that its save has just ended, or else that one was due.
         """
-        if not (new := self._unheard & snapshot.responsive).any():
-            return False
-        self._unheard &= ~new
-        units, saved_s = snapshot.units, snapshot.allocations.saved_s
-        new &= units.servers(saved_s[units.heads] > snapshot.calendar_s - PATIENCE_S)
-        at = np.flatnonzero(new)
-        new[at] = ~_at_work(snapshot.envelope.mean_w[at], snapshot, at, NEVER)
-        return new
+        if not (unsure := self._unsure & snapshot.responsive).any():
+            return
+        allocations, envelope, now_s = snapshot.allocations, snapshot.envelope, snapshot.calendar_s
+        shown_at = self._book.since + snapshot.inventory.site.timing.reach_s
+        self._unsure &= envelope.standing.heard < shown_at + snapshot.ratings.meter_lag_s
+        at = np.flatnonzero(unsure & snapshot.current & (self._token != allocations.token))
+        head = allocations.head[at]
+        lately = allocations.saved_s[head] > now_s - PATIENCE_S
+        at = at[(lately | (allocations.checkpoint_due[head] < now_s)) & snapshot.running[at]]
+        low = at[~_at_work(envelope.mean_w[at], snapshot, at, NEVER)]
+        self._open(low, snapshot)
+        self._guessed[low] = True
+
+    def _claimed_w(self, snapshot: SiteSnapshot) -> float:
+        """Many jobs read low for reasons of their own, but no leader lets in over its share."""
+        at = np.flatnonzero(self._claimed_until > snapshot.now)
+        rise_w, guessed = _rise_w(snapshot, at), self._guessed[at]
+        guessed_w = np.bincount(snapshot.units.row[at[guessed]], rise_w[guessed])
+        most_w = guessed_w.max(initial=0) + SHARE * self._book.room_w
+        return float(rise_w[~guessed].sum() + min(guessed_w.sum(), most_w))
 
     def _are_brief(self, snapshot: SiteSnapshot) -> bool:
         """Whether the saves that have claims may be expected to give them up soon."""

@@ -8,6 +8,7 @@ from collections import deque
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -70,4 +71,4 @@ class StraySwings:
             alike &= inventory.type == inventory.type_index[workload.server_type]
             alike &= self._watched_s < workload.swing_period_s + APART * site.timing.renew_s
             guess_w = max(guess_w, int(alike.sum()) * 2 * workload.swing * workload.busy_w)
-        return min(guess_w, site.ramp_mw_per_s * 1e6)
+        return min(guess_w, ramp_limit.largest_step_w(site))

@@ -1,0 +1,74 @@
+"""Every rise asks the one book, and nothing else reads the limit."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.control.power.test_ramp import SITE, quiet_book, steepest_w, take
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease import control
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def test_one_file_of_the_leader_reads_the_ramp_limit():
+    sources = Path(control.__file__).parent.rglob("*.py")
+    assert [path.name for path in sources if ".ramp_mw_per_" in path.read_text()] == [
+        "ramp_limit.py"
+    ]
+
+
+def test_a_promised_claim_that_waits_keeps_the_others_out_until_it_is_granted():
+    book, each_w = quiet_book(), np.full(5, 1e5)
+
+    def write(now):
+        claims = RiseClaims.steps(Cause.WRITE, np.array([6e5]), now, now, Priority.PROMISED)
+        return book.grant(claims, now)
+
+    assert take(book, each_w, 10.0) == 5
+    assert write(10.2) == 0
+    assert take(book, each_w, 10.4) == 0
+    assert write(11.6) == 1
+    assert take(book, each_w, 11.8) == 3
+
+
+def test_a_claim_for_a_later_time_takes_room_only_from_then():
+    book, each_w = quiet_book(), np.full(9, 1e5)
+    assert book.grant(RiseClaims.steps(Cause.BOOT, each_w, 15.0, 16.0), 10.0) == 9
+    assert [take(book, each_w, now) for now in (10.2, 14.0, 16.9, 17.3)] == [9, 0, 1, 9]
+
+
+def test_a_raise_needs_room_for_the_swing_that_it_frees():
+    freed_w = np.cumsum(np.full(9, 1e5))
+    assert take(quiet_book(), np.full(9, 1e5), 10.0, swings=Swings(freed_w, freed_w)) == 4
+
+
+def test_a_release_that_fills_a_gap_gets_no_more_than_the_ripple_has_claimed():
+    book = quiet_book()
+    book.stand(StandingClaims(ripple_w=1.2e6), SITE.ratings, 10.0)
+    assert take(book, np.full(20, 1e5), 10.0, priority=Priority.FILLS_GAP) == 12
+    assert take(book, np.full(20, 1e3), 10.2) == 0
+
+
+@pytest.mark.parametrize("limit_w", [17_600, 18_500, 19_500])
+def test_gangs_whose_ranks_wait_for_each_other_are_launched_within_the_limit(limit_w):
+    """Each gang is launched in parts, and rises by 17.5 kW once its last rank has joined."""
+    at_lowest_cap, idle = (replace(WORK, busy_w=x) for x in (GPU.min_cap_w, GPU.idle_w))
+    live = LiveSite(24, jobs=(JobGroup("work", 1),), layout={"ramp_mw_per_s": limit_w / 1e6})
+    for number, servers in enumerate((5, 1, 1, 5, 1, 1, 5, 1, 1)):
+        live.submit(f"job{number}", servers=servers, pause="never")
+    physics, step = live.cluster.plant.physics, live.cluster.plant.physics.evaluate
+
+    def with_waiting_ranks(*given):
+        for gang in list(live.leader.allocations.servers_of.values())[1:]:
+            for column in gang:
+                physics.load(column, at_lowest_cap if physics.running[gang].all() else idle, 0.0)
+        return step(*given)
+
+    physics.evaluate = with_waiting_ranks
+    live.wait(40)
+    assert physics.running.sum() == 22
+    assert steepest_w(live, 0) <= limit_w
