@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from wattlease.control.decisions import Decisions
 from wattlease.control.servers.inventory import Inventory
-from wattlease.ledger.entries import ActedFor, ShutdownsFailed, StartGranted
+from wattlease.ledger.entries import ActedFor, ShutdownsFailed, StartGranted, StraysStepped
 from wattlease.ledger.memory import GrantedStart, Preparations
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import ReserveStart
@@ -12,6 +12,7 @@ from wattlease.model.api import ReserveStart
 FIRST_FORMAT = 5
 MOST_SHUTDOWNS = 500
 """In one entry, which so stays far under the largest that the log takes."""
+STRAY_MARGIN = 1.1
 
 
 class Memory:
@@ -48,6 +49,12 @@ class Memory:
             )
         else:
             then(True)
+
+    def note_stray_step(self, step_w: float) -> None:
+        """The log has a little more than was seen, so that meters' noise makes few entries."""
+        logged_w = self._ledger.state.memory.stray_step_w
+        if self.is_logged and not logged_w / 2 <= step_w <= logged_w:
+            self._decisions.decide(StraysStepped, StraysStepped(STRAY_MARGIN * step_w))
 
     def tick(self) -> None:
         """Log whatever the ledger lacks: the log may have been busy, or the event not yet in it."""

@@ -46,6 +46,8 @@ class LoggedMemory(Struct):
     """Those that another scheduler has lately been granted."""
     failed_off: dict[str, FailedShutdown] = {}
     """The servers that did not power off when they were told to."""
+    stray_step_w: float = 0.0
+    """The largest step that load of no known job has lately shown."""
 
     def grant(self, request: ReserveStart, at: datetime) -> None:
         live = (each for each in self.starts if at < each.at + timedelta(seconds=GRANTED_S))

@@ -119,6 +119,17 @@ def test_load_of_no_known_job_gets_room_for_the_step_that_it_has_shown():
     assert 0 < pace_w() <= 50_000 - 8 * 2000
 
 
+def test_the_next_leader_keeps_that_room_before_it_has_seen_a_step():
+    live, pace_w = stray_gang(200, true_busy_w=4000)
+    before_mw = live.power_mw()
+    while abs(live.power_mw() - before_mw) < 0.01:
+        live.wait(1)
+    live.wait(5)
+    live.cluster.leader().kill()
+    live.wait(10)
+    assert 0 < pace_w() <= 50_000 - 8 * 2000
+
+
 def test_it_gets_room_before_its_first_step_if_it_resembles_a_declared_workload():
     gangs = (stray_gang(1e5, seed) for seed in range(2, 20))
     pace_w = next(pace_w for live, pace_w in gangs if live.power_mw() < 8 * 5000 / 1e6)

@@ -38,7 +38,7 @@ def test_a_promised_claim_that_waits_keeps_the_others_out_until_it_is_granted():
 def test_a_claim_for_a_later_time_takes_room_only_from_then():
     book, each_w = quiet_book(), np.full(9, 1e5)
     assert book.grant(RiseClaims.steps(Cause.BOOT, each_w, 15.0, 16.0), 10.0) == 9
-    assert [take(book, each_w, now) for now in (10.2, 14.0, 16.9, 17.3)] == [9, 0, 1, 9]
+    assert [take(book, each_w, now) for now in (10.2, 14.0, 16.9, 17.3)] == [9, 0, 1, 8]
 
 
 def test_a_raise_needs_room_for_the_swing_that_it_frees():

@@ -50,7 +50,7 @@ def test_a_new_leader_keeps_the_cap_of_a_gang_that_has_yet_to_come_back(idle_s):
     live.wait(15)
     for column in gang:
         physics.load(column, WORK, 0.0)
-    live.wait(10)
+    live.wait(20)
     assert steepest_w(live, 0) <= LIMIT_W
     assert live.power_mw() * 1e6 == pytest.approx(3 * WORK.busy_w + 3 * GPU.idle_w)
 

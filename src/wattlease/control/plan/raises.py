@@ -123,7 +123,8 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
     from_w, resumes, most_w = snapshot.cap_w[at], ~snapshot.run[at], _most_wanted_w(snapshot, at)
     low_w, high_w, capless = draws.low_w[at], draws.high_w[at], draws.capless[at]
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
-    above = _is_settled(snapshot, at) & (from_w >= most_w - 1)
+    # Only a reading from after that shows whether the job has come to want more.
+    above = _is_settled(snapshot, at) & snapshot.verified[at] & (from_w >= most_w - 1)
     step_w = select(above, goal_w, between(most_w, from_w, np.maximum(goal_w, from_w)))
     # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
     cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
@@ -150,7 +151,7 @@ def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
     most_w = high_w * MISJUDGED + inventory.checkpoint_w[at] * saving
     # One that sits at a cap just above its old peak has come to want more while it was held down.
     outgrown = snapshot.run[at] & (snapshot.cap_w[at] >= most_w - 1)
-    outgrown &= snapshot.envelope.server_table.readings["draw_w"][at] > (high_w + most_w) / 2
+    outgrown &= snapshot.envelope.server_table.readings["draw_w"][at] > (2 * high_w + most_w) / 3
     known = snapshot.measured[at] & ~outgrown
     return np.minimum(select(known, most_w, np.inf), inventory.peak_w[at])
 

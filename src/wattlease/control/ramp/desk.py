@@ -39,11 +39,14 @@ class GrantedRises(NamedTuple):
 
 
 class RampDesk:
-    def __init__(self, inventory: Inventory, server_table: ServerTable, book: RampBook) -> None:
+    def __init__(
+        self, inventory: Inventory, server_table: ServerTable, book: RampBook, stray_step_w: float
+    ) -> None:
+        """`stray_step_w` is the largest step that earlier leaders saw stray load take."""
         self.book = book
         self._raise_s = inventory.site.timing.raise_s
         self._headroom = RoomUnderLimits(inventory)
-        self._strays = StraySwings(inventory)
+        self.strays = StraySwings(inventory, stray_step_w, book.since)
         self._saves = SaveClaims(book, inventory.count)
         self._troughs = Troughs(1 + self._raise_s)
         self.slices = SliceKeeper(server_table, book, inventory.count)
@@ -60,7 +63,7 @@ class RampDesk:
     @property
     def stray_step_w(self) -> float:
         """The largest step that load of no known job may take."""
-        return self._strays.step_w
+        return self.strays.step_w
 
     def grant(self, snapshot: SiteSnapshot, wanted: WantedRises, may_raise: bool) -> GrantedRises:
         """Renew the standing claims, and grant as many of the wanted raises as then fit."""
@@ -135,7 +138,7 @@ class RampDesk:
         self, snapshot: SiteSnapshot, run: Mask
     ) -> tuple[HeldSwings, SiteRipple]:
         self._saves.watch(snapshot)
-        self._strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
+        self.strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
         swings = HeldSwings(snapshot, self.stray_step_w)
         ripple = SiteRipple(snapshot, run, self.stray_step_w)
         standing = StandingClaims(

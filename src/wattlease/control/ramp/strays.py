@@ -23,16 +23,21 @@ RESEMBLES = 0.1
 
 
 class StraySwings:
-    def __init__(self, inventory: Inventory) -> None:
+    def __init__(self, inventory: Inventory, shown_w: float, now: LeaseTime) -> None:
         self._inventory = inventory
         self._sampled_at = LONG_AGO
         self._samples_w: deque[Floats] = deque(maxlen=APART + 1)
-        self._shown: deque[tuple[LeaseTime, float]] = deque()
+        self._shown: deque[tuple[LeaseTime, float]] = deque([(now, shown_w)])
         """Steps in order of time, each larger than all that came after it."""
         self._watched_s: Floats = np.zeros(inventory.count, np.float32)
         self._guesses_w: deque[float] = deque(maxlen=APART + 2)
         """A guess stands until the step that ends it has been seen in full."""
         self.step_w = 0.0
+
+    @property
+    def shown_w(self) -> float:
+        """The largest step that has been seen within `MEMORY_S` of the last sample."""
+        return self._shown[0][1]
 
     def watch(self, snapshot: SiteSnapshot, draw_w: Floats) -> None:
         inventory, now, stray = self._inventory, snapshot.now, snapshot.allocations.unregistered
@@ -48,7 +53,7 @@ class StraySwings:
         free = steady & (snapshot.cap_w >= inventory.peak_w)
         self._watched_s = (self._watched_s + np.float32(every_s) * free) * stray
         self._guesses_w.append(self._guess_w(stray * draw_w))
-        self.step_w = max(self._shown[0][1], *self._guesses_w)
+        self.step_w = max(self.shown_w, *self._guesses_w)
         if not stray.any():
             self._samples_w.clear()
             self.step_w = 0.0

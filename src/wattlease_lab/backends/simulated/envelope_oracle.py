@@ -45,7 +45,7 @@ class EnvelopeOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
-        self._rated = _is_rated(scenario)
+        self._rated = is_rated(scenario)
         self._misdeclared = any(each.true_busy_w for each in scenario.workloads)
         self._draws_w = np.zeros((2 * KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros(self._draws_w.shape, bool)
@@ -190,7 +190,7 @@ class EnvelopeOracle:
             self.findings.append(Finding("envelope", message))
 
 
-def _is_rated(scenario: Scenario) -> bool:
+def is_rated(scenario: Scenario) -> bool:
     """The bounds are hard only within the hardware's ratings."""
     physics = scenario.physics
     worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
