@@ -5,6 +5,8 @@ from collections import Counter
 from functools import wraps
 from inspect import isfunction
 
+from wattlease.control import replica
+
 LEAST_S = 2e-5
 """Stages that take less than this a round are shown together."""
 
@@ -15,6 +17,8 @@ class Stages:
     def __init__(self, leader):
         self._spent_s, self._step_s, self._inside = Counter(), Counter(), False
         self._originals = []
+        self._originals.append((replica, "plan", replica.plan))
+        replica.plan = self._timed(replica.plan)
         for kind in {type(part) for part in vars(leader).values()}:
             for name, call in list(vars(kind).items()):
                 if kind.__module__.startswith("wattlease.control") and isfunction(call):

@@ -28,12 +28,12 @@ def test_each_halls_offer_is_kept(number, more_s):
 
 
 def test_no_cap_is_raised_while_a_sliced_job_waits_to_run_and_be_parked(monkeypatch):
-    cycle, order_raise, waited, raised = Governor.cycle, ServerTable.order_raise, [], []
+    cycle, order_raise, waited, raised = Governor.apply, ServerTable.order_raise, [], []
 
-    def watched_cycle(governor, snapshot, limits, parking, may_raise):
+    def watched_cycle(governor, given, planned, snapshot, *rest):
         raised.clear()
-        cycle(governor, snapshot, limits, parking, may_raise)
-        waiting = parking.next_up & snapshot.draws.sliced & (governor.waiting_w > 0)
+        cycle(governor, given, planned, snapshot, *rest)
+        waiting = given.parking.next_up & snapshot.draws.sliced & (governor._ramp.waiting_w > 0)
         if (waiting & ~snapshot.run & ~snapshot.top_run).any():
             waited.append(any(snapshot.run[servers].any() for servers in raised))
 
@@ -41,7 +41,7 @@ def test_no_cap_is_raised_while_a_sliced_job_waits_to_run_and_be_parked(monkeypa
         raised.append(servers)
         order_raise(server_table, servers, *rest, **named)
 
-    monkeypatch.setattr(Governor, "cycle", watched_cycle)
+    monkeypatch.setattr(Governor, "apply", watched_cycle)
     monkeypatch.setattr(ServerTable, "order_raise", watched_raise)
     Run(three_halls_park(7, 60)).play()
     assert len(waited) > 20 and not any(waited)

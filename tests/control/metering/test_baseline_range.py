@@ -165,4 +165,4 @@ def test_a_job_whose_slices_never_stop_is_not_paused_to_be_measured():
     live.submit("unbroken", pause="slice", least_run=1.0)
     for _ in range(40):
         live.wait(0.5)
-        assert not live.leader.governor.measuring.any()
+        assert not live.leader.probes.stops.pauses(live.leader.latest.now).any()

@@ -13,6 +13,7 @@ from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.observer import Observer
@@ -62,7 +63,9 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
             getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]
     grants = Grants(inventory, changed, lambda *_: None, lambda: now, lambda: True, now)
     observer = Observer(allocations, changed, grants, clock)
-    snapshot = observer.observe(now, inventory, seen.overhead_w, seen.meter_fault)
+    snapshot = observer.observe(
+        now, Measurements(inventory, seen.overhead_w, seen.meter_fault, seen.stray_step_w)
+    )
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
 
 

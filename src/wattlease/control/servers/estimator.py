@@ -56,6 +56,17 @@ class Knowledge(NamedTuple):
         return cls(Changes(inventory), occupancy, Profiles(inventory), paused_by)
 
 
+class Measurements(NamedTuple):
+    """What other parts of the leader have made of earlier views, and a look takes as given."""
+
+    inventory: Inventory
+    """With the caps' speeds as they have been timed."""
+    overhead_w: float
+    """What the site meter shows beyond the servers."""
+    meter_fault: str | None
+    stray_step_w: float
+
+
 class Sightings(NamedTuple):
     """What has been heard from outside the leader, up to one moment."""
 
@@ -68,10 +79,7 @@ class Sightings(NamedTuple):
     quiet_since: Floats
     """By server: the latest time from which a lease that we do not know of can count."""
     scheduler: SchedulerReport
-    inventory: Inventory
-    """With the ratings as they have been measured."""
-    overhead_w: float
-    meter_fault: str | None
+    measured: Measurements
 
 
 class Estimator:
@@ -83,9 +91,9 @@ class Estimator:
     def __init__(self, known: Knowledge, sightings: Sightings, allocations: Allocations) -> None:
         self._known, self._sightings = known, sightings
         self._server_table = sightings.server_table
-        self._inventory, self._site = sightings.inventory, sightings.inventory.site
+        self._inventory, self._site = sightings.measured.inventory, allocations.inventory.site
         self._changes, self._occupancy = thawed(known.changes), alias(known.occupancy)
-        self._changes.go_by(sightings.inventory)
+        self._changes.go_by(self._inventory)
         self._profiles = alias(known.profiles)
         self._stamp = allocations.stamp
         table = self._server_table
@@ -170,7 +178,7 @@ class Estimator:
             mean_w,
             self._sightings.quiet_since + timing.lease_s + timing.guard_s,
             *changes.errors_w(standing, self._allocations.unregistered),
-            self._sightings.overhead_w,
+            self._sightings.measured.overhead_w,
         )
 
     def _metered(self, standing: Standing, draws: Draws, verified: Mask) -> Mask:
@@ -255,7 +263,8 @@ class Estimator:
                 claimable, server_table.cap_w, np.minimum(server_table.cap_w, standing.cap_w)
             ),
             run=(server_table.run | ~allocations.pausable) & runs,
-            meter_fault=self._sightings.meter_fault,
+            meter_fault=self._sightings.measured.meter_fault,
+            stray_step_w=self._sightings.measured.stray_step_w,
             estimate_w=estimate_w,
             hot=self._tenancy.hot,
             returning=allocations.asleep & switches.worth_waiting_for(now),

@@ -5,9 +5,8 @@ import numpy as np
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import alias, freeze
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
-from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
+from wattlease.control.servers.estimator import Estimator, Knowledge, Measurements, Sightings
 from wattlease.control.servers.grants import Grants
-from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.occupancy import SchedulerReport
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -43,16 +42,14 @@ class Observer:
         if not report.fault:
             self._scheduler = SchedulerReport.of(self._allocations.inventory, report.occupied, now)
 
-    def observe(
-        self, now: LeaseTime, rated: Inventory, overhead_w: float, meter_fault: str | None
-    ) -> SiteSnapshot:
+    def observe(self, now: LeaseTime, measured: Measurements) -> SiteSnapshot:
         """Take in all that has been heard, and keep what it teaches."""
         table = self._server_table
         raised_cap_w = table.rise_cap_w.copy()
         table.take_acknowledgements()
         table.withdraw_unclaimed_raises(now)
         heard = table.frozen(), raised_cap_w, self._grants.quiet_since(now), self._scheduler
-        sightings = Sightings(now, self._clock.seconds(0), *heard, rated, overhead_w, meter_fault)
+        sightings = Sightings(now, self._clock.seconds(0), *heard, measured)
         # Each server reports once a second, so to fit more often would count a report twice.
         if self.latest and int(now) != int(self.latest.now):
             self._known = self._known._replace(profiles=_with_slowdowns_seen(self.latest))

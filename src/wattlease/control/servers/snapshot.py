@@ -52,6 +52,8 @@ class SiteSnapshot:
     """With `run`: its state once the orders already given have landed."""
     run: Mask
     meter_fault: str | None
+    stray_step_w: float
+    """The largest step that load of no known job may take."""
     estimate_w: Floats
     """The best guess at each server's draw now."""
     hot: Mask
@@ -277,7 +279,7 @@ class SiteSnapshot:
 
     def room_beside_w(self, job_steps_w: Floats) -> float:
         inventory = self.inventory
-        widest_w = float(job_steps_w.max(initial=self.envelope.server_table.stray_step_w))
+        widest_w = float(job_steps_w.max(initial=self.stray_step_w))
         resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
         return max(ramp_limit.step_beside_w(inventory.site, widest_w) - resume_w, 0.0)
 

@@ -25,8 +25,6 @@ class ServerTable:
         """The name of the log's history, in which `term` counts."""
         count = inventory.count
         self.readings = ServerReadings(count)
-        self.stray_step_w = 0.0
-        """The largest step that load of no known job may take."""
         self.via = inventory.first_relay.copy()
         # Without `raise_from` a lease cannot raise, so these first orders only extend leases.
         self.cap_w = inventory.peak_w.copy()
