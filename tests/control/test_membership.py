@@ -44,7 +44,7 @@ def test_an_entry_that_could_not_be_read_back_is_never_logged():
     site = Simulated()
     unreadable = JobSubmitted("j", JobSpec("work", servers=0))
     with pytest.raises(ValidationError):
-        site.leader.core.leader.decisions.decide("j", unreadable)
+        site.leader.core._append(unreadable, "", lambda: None)
     site.world.run_for(2)
     assert site.ask(api.GetJob("j")).code == "not_found"
 

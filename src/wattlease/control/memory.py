@@ -27,7 +27,9 @@ class Memory:
             index_of[x]: why for x, why in logged.failed_off.items() if x in index_of
         }
         """By server: why it did not power off when it was told to."""
-        self.inherited_starts: tuple[GrantedStart, ...] = tuple(logged.starts)
+        self.inherited_starts: tuple[GrantedStart, ...] = tuple(
+            x for x in logged.starts if x.request.workload in inventory.workload_index
+        )
 
     @property
     def is_logged(self) -> bool:

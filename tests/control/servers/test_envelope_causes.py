@@ -24,6 +24,7 @@ def test_after_a_restore_a_sliced_job_that_the_log_lacks_counts_at_its_cap():
     server = int(np.flatnonzero(~live.snapshot().running)[0])
     live.leader.ledger.state.roll_call = RollCall(first_term=1, last_job=20)
     live.leader.allocations.token[server] += 100
+    live.leader.allocations.layout += 1
     snapshot = live.snapshot()
     assert snapshot.envelope.high(snapshot.now).level_w[server] >= GPU.min_cap_w
     assert Narrowed(snapshot).servers.high_w[server] >= GPU.min_cap_w
