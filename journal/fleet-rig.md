@@ -1,0 +1,47 @@
+# A test rig for fleets
+
+## The problem
+
+A fleet's promise is about the sum of many sites' meters, through the loss of a link, a site or the fleet's leader. The rig knew one cluster, one plant and one record, in three back ends. Its checks, driver and fault injector had to serve fleets without being written twice.
+
+## Choices
+
+The options that were not taken were rejected by reasoning. None of them was built or timed.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| How to run the sites | Each is an ordinary drill, cut into steps (warm up, begin, finish) that the fleet's drill takes together. All plants get one time 0 | One plant with a hall for each site. Sites have different physics and seeds, and across machines they share nothing anyway |
+| What to judge | The summed record, by itself. Names get their site's number, so the checks on jobs and copies run unchanged | Each site's record, and then the sum. A site's record cannot explain the drops that its shares cause, and an outside checker sees only the sum |
+| Adding meters that sample at different times | Straight lines between samples. Counts round up, and a gap at any site stays a gap | Holding each site's last sample. That can stretch a second by one 24 ms step, and so overstate a site's ramp by 2.4% |
+| Delaying and cutting the long link | In the fleet controller's HTTP link. It charges two more round trips for a new connection, and holds a request while the link is cut | A TCP proxy before each site. It is more real, but it is another hop for each request, and it cannot tell which fleet controller is the one that is cut off |
+| Several sites in the simulator | One queue and one clock. Each site has its own network and random streams | Unique names for every node. That would have touched every fault and oracle |
+
+## The oracle on shares
+
+The meter is a weak witness for the fleet's protocol. A share that is released too early shows only if that site then ramps up far enough inside the window, and the cover at other sites often hides it. So the simulator reads each site's committed log twenty times a second, and adds up the limits for the whole of every window that a client has heard accepted. It uses nothing from the fleet's own log. Tests show that it catches shares that are 10% too shallow, too short, or never released.
+
+A single site's runs past the fault budget may miss a target. A fleet's may not: those runs only harm the fleet's own controllers and messages, and no message is needed after an acceptance.
+
+## What the record cannot say
+
+No line says which sites took a share, since no line may come from a controller's own account. The check on baselines therefore takes a site as held if it fell by 5% in the window, and otherwise allows both readings. It is looser than a single site's check wherever events follow each other closely.
+
+## A job in every hall, on many machines
+
+The product registers such a job in parts of at most 512 servers. The plant maps every part's ranks onto one instance, so that the existing code gives it one speed and one stall. The first version still drew the swing's phase for each part; a test that compared the halls' draws found that.
+
+Across machines no plant can see the whole job. Letting the plants talk would put the rig's own traffic under the faults. Checking each part alone would pass a job whose halls are sliced out of step, which is the very bug to catch. So each plant logs its part's stops and speed, and the judge replays them through the same stall rules. A test plays one job on one plant and on three, with the halls 0, 0.1 and 1.1 s apart: the work agrees at every sample, and so does the moment of the timeout.
+
+## 150,000 servers
+
+One process, with `scenarios/gigawatt.toml` and no agents, in CPU time on a busy machine. Each is one run.
+
+| step | cost |
+| --- | --- |
+| placing the jobs | 3.1 s |
+| the first ledger | 0.4 s, 27 MB |
+| building the plant | 3.8 s |
+| a step, of the 24 ms that it may take | median 8.7 ms; 11 ms with every job sliced; 52 ms at worst |
+| memory | 433 MB |
+
+So one plant can stand for the whole campus. Splitting a hall over machines was not built. By the 41 cores that 120,000 servers once took, less their relays, a hall of 18,750 needs about 5.5 cores, and so should fit on a machine of 8. That is an estimate from a release that did not encrypt.
