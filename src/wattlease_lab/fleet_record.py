@@ -13,6 +13,7 @@ from wattlease_lab.record import (
     CheckpointRejected,
     CopiesAudit,
     DrillRecord,
+    EventSent,
     FaultLine,
     Floats,
     InstanceStart,
@@ -62,7 +63,7 @@ def sum_records(sites: Sequence[DrillRecord], own: Iterable[Line]) -> DrillRecor
 
 def _named(line: Line, site: int) -> Line:
     """With its site's number before each name, as in `3/job-7`."""
-    named: dict[str, Any] = {"site": site} if isinstance(line, FaultLine) else {}
+    named: dict[str, Any] = {"site": site} if isinstance(line, FaultLine | EventSent) else {}
     for field in _NAMING.get(type(line), ()):
         old = getattr(line, field)
         named[field] = [f"{site}/{x}" for x in old] if isinstance(old, list) else f"{site}/{old}"

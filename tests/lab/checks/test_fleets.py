@@ -51,7 +51,6 @@ class TwoSites(Run):
 def local_event(fleet, delivered_mw=3.02):
     site = fleet.sites[1]
     site.ask("local", 55, drop_mw=3, baseline_mw=10)
-    site.change(EventSent, site=1)
     site.shed(delivered_mw, 55, 85)
 
 
