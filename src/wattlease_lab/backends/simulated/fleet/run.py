@@ -30,8 +30,8 @@ from wattlease_lab.backends.simulated.run import (
     stopped_by,
 )
 from wattlease_lab.backends.simulated.world import SiteWorld, Trace, ViolationError, World
-from wattlease_lab.checks import Judgement, judge, targets
-from wattlease_lab.checks.findings import Finding, Rule, offer_id
+from wattlease_lab.checks import Judgement, judge, ramp, targets
+from wattlease_lab.checks.findings import CheckTerms, Finding, Rule, offer_id
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.driver import script
 from wattlease_lab.driver.clients import ClientContext
@@ -42,8 +42,11 @@ from wattlease_lab.scenario.genesis import Genesis
 SITE_READ_EVERY_S = 1.0
 _EXCUSED: dict[str, tuple[Rule, ...]] = {
     "drill": (),
-    "budget": ("baseline",),
-    "wild": ("baseline", "offer"),
+    "budget": (
+        "first beat",
+        "baseline",
+    ),
+    "wild": ("first beat", "baseline", "offer"),
 }
 """Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
 
@@ -171,13 +174,21 @@ class FleetRun:
         history = allowances.without_late(self.record.history, late)
         history = allowances.as_limits(history, (x for x in grid.commitments if x.shown_as_limit))
         events = tuple(x for x in terms.events if not late & {x.id, offer_id(x.id)})
-        gaps = (tuple(cluster.gap_watch.gaps) for cluster in self.sites)
-        sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
-        terms = replace(terms, reads_per_s=0.0, events=events, sites=sites)
+        terms = replace(terms, reads_per_s=0.0, events=events)
         judgement = judge(DrillRecord(meter, history), terms)
+        judgement.findings = self._with_first_beats(judgement.findings, terms)
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
         judgement.findings += (x for each in self.sites for x in each.envelope_oracle.findings)
         return judgement
+
+    def _with_first_beats(self, findings: list[Finding], terms: CheckTerms) -> list[Finding]:
+        """A rise that only the pulses of a fresh gap in the slices explain is counted apart."""
+        gaps = (tuple(cluster.gap_watch.gaps) for cluster in self.sites)
+        sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
+        steep = any(each.rule == "ramp" for each in findings)
+        if not steep or any(ramp.check(self.record, replace(terms, sites=sites))):
+            return findings
+        return [replace(x, rule="first beat") if x.rule == "ramp" else x for x in findings]
 
     def _excused(self, finding: Finding) -> bool:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
