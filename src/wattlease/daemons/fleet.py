@@ -18,6 +18,7 @@ from wattlease.system import clock
 
 
 class FleetDaemon(MemberDaemon[FleetReplica]):
+    is_fleet = True
     accepts = {"controller": FROM_MEMBERS}
 
     def __init__(

@@ -75,6 +75,7 @@ Core = TypeVar("Core", bound=LogReplica[Any, Any, Any])
 class MemberDaemon(ABC, Generic[Core]):
     """The replica's host, and what the API and other services ask."""
 
+    is_fleet = False
     accepts: dict[Role, object]
     """The messages that each role may send it."""
 

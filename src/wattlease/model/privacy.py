@@ -43,7 +43,7 @@ FOR_THE_GRID = frozenset(
             "simulated",
         ),
         *("leader", "ControllerView.name", "PeerView.name", "StoreRoom.name", "release"),
-        *("SensorView.name", "reader", "unreached", "unchecked"),
+        *("SensorView.name", "reader", "unreached", "unreleased", "unchecked"),
     )
 )
 """The only fields of free text that the grid is shown, besides its own requests."""

@@ -66,7 +66,7 @@ export class PowerPanel {
     setText("baseline-title", binding ? "Event's baseline" : "Baseline");
     setText("baseline-mw", power(baseline));
     setText("estimated-mw", power(samples.at(-1)?.estimated_mw));
-    setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' throughput" : "Site's throughput");
+    setText("work-title", status.unregistered_servers || status.scheduler_silent ? "Known jobs' throughput" : `${status.sites ? "Fleet" : "Site"}'s throughput`);
     setText("work-share", percent(status.work_share));
     setText("doing", status.doing && `The leader's last step: ${status.doing}`);
   }

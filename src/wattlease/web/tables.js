@@ -30,7 +30,7 @@ function peers(title, all) {
   return group(title, `${all.length - down.length} of ${all.length} up`, chips);
 }
 
-export function showCluster({ controllers, relays, stores, term, jobs }) {
+export function showCluster({ controllers, relays, stores, term, jobs, sites }) {
   const roles = controllers.map(({ name, role, recovering }) => [
     ROLE_TONES[role],
     role === "follower" ? name : `${name} ${role}${recovering ? " (recovering)" : ""}`,
@@ -38,8 +38,7 @@ export function showCluster({ controllers, relays, stores, term, jobs }) {
   const states = Object.entries(jobs).filter(([, n]) => n > 0);
   fill(byId("cluster"), [roles, relays, stores, term, states], () => [
     group("Controllers", `term ${term}`, roles.map((role) => chip(...role))),
-    peers("Stores", stores),
-    peers("Relays", relays),
+    ...(sites ? [] : [peers("Stores", stores), peers("Relays", relays)]),
     group("Jobs", states.map(([state, n]) => `${count(n)} ${state}`).join(", ") || "none", []),
   ]);
 }
