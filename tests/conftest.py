@@ -15,6 +15,7 @@ VIRTUAL_PLACES = (
     "tests/agent/",
     "tests/audit/test_drill_folder.py",
     "tests/control/",
+    "tests/fleet/",
     "tests/lab/backends/simulated/",
     "tests/judging/",
     "tests/ledger/",

@@ -135,7 +135,7 @@ class SiteContact:
 
     def has_lost(self, event: str, hold: ShareHold, calendar_s: float) -> bool:
         """For a hold in the fleet's log. A restored site, which is not tied, takes it back."""
-        return self.tied and self.lacks(event, hold, calendar_s)
+        return (self.tied or hold.id in self.refused) and self.lacks(event, hold, calendar_s)
 
     def safe_w(self, event: str, hold: ShareHold) -> float:
         """As in `ShareHold`. Once a site has shed, no loss of controllers can raise its power."""

@@ -1,5 +1,7 @@
 """Applying a fleet's log. Every controller gets the same result from the same entries."""
 
+import re
+
 from msgspec.structs import replace
 
 from wattlease.fleet import entries
@@ -10,6 +12,11 @@ from wattlease.ledger.event_book import EventBook
 from wattlease.model.views import AuditLine
 from wattlease.replication.audit import THE_CLUSTER, AuditRecord, Stamp
 from wattlease.replication.entries import CommonChange, apply_common, decides_call
+
+
+def _in_order(name: str) -> str:
+    """So that `site-2` comes before `site-10`."""
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(20), name)
 
 
 class FleetLedger:
@@ -76,6 +83,7 @@ class FleetLedger:
                 site.credentials = credentials
                 if site.state == "leaving":
                     site.state = "joining"
+                self.state.sites = {name: sites[name] for name in sorted(sites, key=_in_order)}
                 self._audit(record, "site joined", credentials.name)
             case entries.SiteTied(site=name) if name in sites and sites[name].state == "joining":
                 sites[name].state = "member"

@@ -135,7 +135,8 @@ class Rebalancer:
         saving, spare_w = cost - market.cost(limits_w), talks.target_w - covered_w(levels)
         if saving <= WORTH_WORK * work:
             return None
-        if spare_w > SPARE_SHARE * abs(event.baseline_w - talks.target_w):
+        only_eases = all(new_w >= old_w for new_w, (old_w, _) in zip(limits_w, levels, strict=True))
+        if only_eases or spare_w > SPARE_SHARE * abs(event.baseline_w - talks.target_w):
             return "it holds more than it needs", self._talks(event, RELAX_S, now)
         is_back = any(standing.get(site, ...) is None for site in able)
         if saving > WORTH_SHARE * cost and (opens_in_s < PRICES_HOLD_S or is_back):

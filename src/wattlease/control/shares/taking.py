@@ -188,6 +188,8 @@ class ShareDesk:
         for hold in request.holds:
             if (event := self._state.events.get(hold.id)) and event.target_w is None:
                 refused[hold.id] = self._outlooks.quote(hold, max(now, self._leader.view().now))
+            elif event and event.cancelled_at:
+                refused[hold.id] = self._outlooks.nothing("that hold has been released")
         state = share_state(self._state, request.id, self._place, self._clock.calendar(now))
         reply(encode(replace(state, refused=refused)))
 
