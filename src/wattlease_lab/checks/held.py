@@ -13,7 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from wattlease_lab.checks.windows import Exchange, exchanges
-from wattlease_lab.record import RECOVERED_SHARE, DrillRecord, FaultLine, Floats, MeterTrace
+from wattlease_lab.record import (
+    RECOVERED_SHARE,
+    DrillRecord,
+    FaultLine,
+    Floats,
+    InstanceStop,
+    MeterTrace,
+)
 
 _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5
@@ -31,7 +38,8 @@ class Held(NamedTuple):
     to_s: tuple[float, float]
 
 
-def held_by(record: DrillRecord, event: Exchange) -> Held:
+def held_by(record: DrillRecord, event: Exchange, boot_s: float = 0.0) -> Held:
+    """`boot_s` is the longest that a server takes to boot."""
     meter = record.meter
     last_s, hall = float(meter.t_s[-1]), event.sent.part
     lived = meter.between(event.sent.t_s, event.end_s)
@@ -46,15 +54,20 @@ def held_by(record: DrillRecord, event: Exchange) -> Held:
         meter, event.end_s, lambda part: part.work_share, RECOVERED_SHARE, _WORK_RISE
     )
     earliest_s = min(power_back_s, work_back_s, last_s)
-    back_s = max(power_back_s if power_back_s < inf else 0, work_back_s, _all_on_s(record, event))
+    back_s = max(power_back_s if power_back_s < inf else 0, work_back_s)
+    back_s = max(back_s, _all_up_s(record, event, boot_s))
     latest_s = min(back_s + _SETTLE_S, last_s)
     return Held(_shedding_began_s(record, event, half_w), (earliest_s, latest_s))
 
 
-def _all_on_s(record: DrillRecord, event: Exchange) -> float:
-    """When the servers that it switched off are on again. Empty ones cost no work meanwhile."""
+def _all_up_s(record: DrillRecord, event: Exchange, boot_s: float) -> float:
+    """When the servers that it switched off have booted. Empty ones cost no work meanwhile.
+
+    The meter counts a server as on from the moment that its boot begins.
+    """
     t_s, off = _switched_off(record, event)
-    return float(t_s[(t_s >= event.end_s) & ~off].min(initial=inf))
+    on_s = float(t_s[(t_s >= event.end_s) & ~off].min(initial=inf))
+    return max(on_s, float(t_s[off & (t_s < on_s)].max(initial=-inf)) + boot_s)
 
 
 def _switched_off(record: DrillRecord, event: Exchange) -> tuple[Floats, NDArray[np.bool_]]:
@@ -77,6 +90,9 @@ def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tu
     high = np.flatnonzero(before_due.power_w(event.sent.part) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
     earliest_s = min(event.sent.start_s, _first_off_s(record, event, half_way_s) - _DESCENT_S)
+    stops = (x for x in record.lines(InstanceStop) if x.why in ("moved", "parked"))
+    if any(sent_s < stop.t_s < event.sent.start_s for stop in stops):
+        earliest_s = sent_s  # Such a job stood still from when its save began, which no line shows.
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
 
 
