@@ -1,5 +1,6 @@
 """Filling in the seconds that no leader saw, from the relays' tallies or the leases' terms."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Tally
@@ -39,6 +41,8 @@ class Told(NamedTuple):
     power_w: Floats
     fresh_w: Floats
     high_w: Floats
+    paused_w: Floats = np.zeros(0)
+    paused_servers: Floats = np.zeros(0)
 
 
 @dataclass(eq=False)
@@ -57,11 +61,14 @@ class OutageBackfill:
         told: dict[tuple[int, int], list[tuple[float, ...]]] = {}
         for tally in tallies:
             row = tally.stamp + offset_s, tally.power_w, tally.fresh_w, tally.high_w or NEVER
-            told.setdefault((tally.group, tally.hall), []).append(row)
+            paused = tally.paused_w, tally.paused_servers
+            told.setdefault((tally.group, tally.hall), []).append((*row, *paused))
         for part, rows in told.items():
             self._series.setdefault(part, {})[relay] = Told(*np.array(sorted(rows)).T)
 
-    def fill(self, overhead_w: float, now: LeaseTime) -> None:
+    def fill(
+        self, observe: Callable[[LeaseTime], SiteSnapshot], overhead_w: float, now: LeaseTime
+    ) -> None:
         """Call once, before this leader's first reading."""
         inventory, history, clock = self.inventory, self.history, self.clock
         last_at = history.last_s - clock.seconds(0)
@@ -75,9 +82,11 @@ class OutageBackfill:
         first_at = max(last_at + STEP_S, *(told.at[0] for told in longest))
         times = np.arange(first_at, min(told.at[-1] for told in longest), STEP_S)
         power_w, fresh_w, low_w, high_w = np.zeros((4, len(times), inventory.halls + 1))
+        snapshot = observe(now)
         for (group, hall), told, both in zip(parts, longest, series, strict=True):
             its = (inventory.first_relay == group) & (inventory.hall == hall)
             read_w, unread_w = self._split_w(times, told, its & self.allocations.confirmed_off)
+            read_w += _beat_w(times, told, snapshot, its)
             fresh_w[:, [hall, -1]] += read_w[:, None]
             power_w[:, [hall, -1]] += (read_w + unread_w)[:, None]
             low_w[:, [hall, -1]] += proved_w(times, told.at, told.fresh_w)[:, None]
@@ -129,6 +138,23 @@ class OutageBackfill:
                 halls = held_from[slice(None) if scope == WHOLE_SITE else slice(scope, scope + 1)]
                 np.minimum(halls, self.clock.lease_time(event.due) - lead, out=halls)
         return held_from
+
+
+def _beat_w(times: Floats, told: Told, snapshot: SiteSnapshot, servers: Mask) -> Floats | float:
+    """What must be added to these servers' tallies so that the sliced ones count at their means.
+
+    A relay hears a server about once in each period of its slices, and so at nearly the same point
+    in them for many seconds on end. Nothing is resumed while there is no leader, so those that were
+    paused then still are, and their means are as the new leader finds them.
+    """
+    paused = servers & snapshot.responsive & ~snapshot.running & snapshot.has_job
+    paused &= snapshot.envelope.server_table.readings["stopped_s"] >= 0
+    if not (paused & snapshot.draws.sliced).any():
+        return 0.0
+    means_w = snapshot.likely.level_w(snapshot.envelope.standing.cap_w, snapshot.running)
+    mean_w = float(means_w[paused].mean())
+    beat_w: Floats = np.interp(times, told.at, told.paused_servers * mean_w - told.paused_w)
+    return beat_w
 
 
 def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
