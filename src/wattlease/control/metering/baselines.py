@@ -1,6 +1,7 @@
 """The baseline that an answer states, and the load that has gone since it was read."""
 
 from dataclasses import dataclass
+from math import sqrt
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.limits import BASELINE_S
@@ -17,6 +18,8 @@ FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""
 EXACT = 0.001
 """A doubt of under this share of a baseline is far less than the meters' own error."""
+NOISE_READINGS = 1.5
+"""The table wanders by less than this many times the noise of one reading of all its meters."""
 
 
 @dataclass(frozen=True)
@@ -53,9 +56,12 @@ class Baselines:
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""
         spans = self.history.free[scope]
-        periods = spans.periods(at_s)
-        is_old = periods and periods[0].since.timestamp() <= at_s - FRESH_S
-        return self._fall_w(snapshot, scope, mean) if is_old and (mean := spans.mean(at_s)) else 0.0
+        if not (periods := spans.periods(at_s)) or (mean := spans.mean(at_s)) is None:
+            return 0.0
+        held_since = not self.history.is_free[scope] and spans.last_s < at_s
+        if not held_since and periods[0].since.timestamp() > at_s - FRESH_S:
+            return 0.0
+        return self._fall_w(snapshot, scope, mean)
 
     def load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         """Its baseline, less the load that has gone since, however lately."""
@@ -72,8 +78,14 @@ class Baselines:
         The meter also had checkpoints and the tops of swings, which come again. The table also had
         what lapsed leases kept from their jobs, which no drop from this baseline counts on.
         """
-        servers_w = mean.power_w - self.history.meter.overhead_w * (scope == WHOLE_SITE)
-        return max(min(servers_w, mean.load_w) - self._servers_load_w(snapshot, scope), 0.0)
+        was_w = min(mean.power_w, mean.load_w)
+        if mean.load_w == NEVER:  # No leader kept a table for some of those seconds.
+            was_w -= self.history.meter.overhead_w * (scope == WHOLE_SITE)
+        fall_w = was_w - self._servers_load_w(snapshot, scope)
+        noise = (
+            NOISE_READINGS * snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
+        )
+        return fall_w if fall_w > max(noise, EXACT) * mean.power_w else 0.0
 
 
 def too_unsure(

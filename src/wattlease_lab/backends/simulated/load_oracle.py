@@ -15,6 +15,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.baselines import FRESH_S
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.loads import LOADS_FROM_FORMAT
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
@@ -78,14 +79,16 @@ class LoadOracle:
         ranks = [
             x for x in self._ranks.values() if inside[x.server] and x.last_s > since_s - NEWS_S
         ]
-        # A baseline is what the meter read. Checkpoints that were being written stay in it.
+        held_s = self._seen_s - (at_s - periods[-1].until.timestamp())
+        # A baseline is what the meter read, so its checkpoints and its swings stay in it.
+        throughout = (x for x in ranks if x.first_s <= since_s and held_s <= x.last_s)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
-        rest_w = max(rest_w, baseline_w - sum(x.high_w for x in ranks if x.first_s <= since_s))
+        rest_w = max(rest_w, baseline_w - sum(x.high_w + x.low_w for x in throughout) / 2)
         left_w = rest_w + self._unlaunched_w(snapshot, scope)
         left_w += sum(x.high_w for x in ranks if self._may_count(x, leader, snapshot))
         # A leader that falls as a hold begins may not log what its jobs drew before that.
-        held_s = self._seen_s - (at_s - periods[-1].until.timestamp())
         unlogged = any(abs(each_s - held_s) < NEWS_S for each_s in self._terms_s.values())
+        unlogged |= leader.ledger.state.format < LOADS_FROM_FORMAT
         staying = (x for x in ranks if self._must_count(x, leader))
         gone_w = inventory.total(inventory.idle_w * snapshot.off, scope) + sum(
             x.high_w for x in ranks
