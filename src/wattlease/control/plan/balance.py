@@ -68,15 +68,21 @@ def fillers(pulses: Pulses, able: Mask, ripple_w: Floats, allowed_w: float, slot
 
 
 def release_order(
-    pulses: Pulses, ripple_w: Floats, site: Site, must: bool = False, room_w: float = NEVER
+    pulses: Pulses,
+    ripple_w: Floats,
+    site: Site,
+    must: bool = False,
+    room_w: float = NEVER,
+    free_w: float = NEVER,
 ) -> Ints:
     """The first of these jobs to release: in their own order, but that others may clear the way.
 
-    None if any of them would make the ripple too large, unless one `must` go.
+    None if any of them would make the ripple too large, unless one `must` go. The order ends
+    once its pulses are taller than `free_w`, which is what the ramp has left.
     """
     order: list[int] = []
     waiting = np.ones(len(pulses.height_w), bool)
-    round_w = A_ROUND * ramp_limit.largest_step_w(site)
+    round_w = min(A_ROUND * ramp_limit.largest_step_w(site), max(free_w, 0.0))
     for _ in range(PASSES):
         if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
             break

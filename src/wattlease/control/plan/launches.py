@@ -8,7 +8,7 @@ from wattlease.model.leases import Phase
 
 
 def unlaunched(snapshot: SiteSnapshot) -> Mask:
-    return (snapshot.phase == Phase.READY) & snapshot.current & ~snapshot.run
+    return (snapshot.phase == Phase.READY.value) & snapshot.current & ~snapshot.run
 
 
 def half_launched(snapshot: SiteSnapshot) -> Mask:
@@ -16,7 +16,7 @@ def half_launched(snapshot: SiteSnapshot) -> Mask:
     units, waits = snapshot.units, unlaunched(snapshot)
     if not waits.any():
         return waits
-    launched = snapshot.current & (snapshot.phase >= Phase.READY) & ~waits
+    launched = snapshot.current & (snapshot.phase >= Phase.READY.value) & ~waits
     return units.servers((units.tally(waits) > 0) & (units.tally(launched) > 0))
 
 

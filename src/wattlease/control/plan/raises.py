@@ -34,7 +34,7 @@ class Raises:
     """The most that it can rise at once, and while its cap settles."""
 
     def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
-        return Raises(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
+        return Raises(*(column[chosen] for column in vars(self).values()))
 
 
 def rippling(draws: Draws) -> Mask:
@@ -58,10 +58,7 @@ def wanted_raises(
     at = _raisable(snapshot, plan, fine)
     if not len(at):
         return Raises(at, *np.zeros((4, 0)))
-    raises = _next_steps(snapshot, at, plan.cap_w[at])
-    if (raises.quick_w + raises.slow_w).sum() > _two_steps_w(snapshot):
-        sure_w = _sure_caps_w(snapshot, raises, plan)
-        raises = _next_steps(snapshot, at, np.minimum(plan.cap_w[at], sure_w))
+    raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan))
     step_w = raises.cap_w - snapshot.cap_w[at]
     worthwhile = (step_w > 1) & _is_worth_an_order(snapshot, plan, fine, at, step_w)
     chosen = np.flatnonzero(worthwhile | ~snapshot.run[at])
@@ -119,9 +116,9 @@ def _is_settled(snapshot: SiteSnapshot, at: Ints | slice) -> Mask:
 
 def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
     """A paused server is resumed under the cap that it has. Another's cap nears its goal."""
-    inventory, draws = snapshot.inventory, snapshot.draws
+    inventory, draws = snapshot.inventory, snapshot.draws[at]
     from_w, resumes, most_w = snapshot.cap_w[at], ~snapshot.run[at], _most_wanted_w(snapshot, at)
-    low_w, high_w, capless = draws.low_w[at], draws.high_w[at], draws.capless[at]
+    low_w, high_w, capless = draws.low_w, draws.high_w, draws.capless
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     # Only a reading from after that shows whether the job has come to want more.
     above = _is_settled(snapshot, at) & snapshot.verified[at] & (from_w >= most_w - 1)
@@ -137,9 +134,9 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
         # A resume claims from the mean of its slices, since their ripple has its own claim. A stop
         # is measured for its worst, so here it counts as rated, and as whole if it is unknown.
         idle_w = inventory.idle_w[at]
-        lowest_w = idle_w + (was_w - idle_w) * draws.duty[at] * rippling(draws)[at]
+        lowest_w = idle_w + (was_w - idle_w) * draws.duty * rippling(draws)
         quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
-        was_w = select(resumes, draws.stopped_w(snapshot.cap_w)[at], was_w)
+        was_w = select(resumes, draws.stopped_w(from_w), was_w)
     return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
 
 
@@ -156,23 +153,25 @@ def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
     return np.minimum(select(known, most_w, np.inf), inventory.peak_w[at])
 
 
-def _two_steps_w(snapshot: SiteSnapshot) -> float:
-    """With this much to raise, a cap's first step has settled before the ramp runs out of work."""
-    return ramp_limit.top_pace_w_per_s(snapshot.inventory.site) * snapshot.ratings.cap_check_s
-
-
-def _sure_caps_w(snapshot: SiteSnapshot, raises: Raises, plan: Plan) -> Floats:
-    """Where each cap stops first while many wait: at what its job is sure to draw.
+def _goals_w(snapshot: SiteSnapshot, at: Ints, plan: Plan) -> Floats:
+    """The plan's caps. While many wait, though, each stops first at what its job is sure to draw.
 
     Up to there, each watt that it claims in the ramp is a watt that comes back. The rest of the way
     is claimed for a swing's top and for what estimates miss, and mostly goes unused. A server that
-    is large beside the limit has to wait for its turn anyway, so it takes only one.
+    is large beside the limit has to wait for each turn, so it takes only one.
     """
-    at, largest_w = raises.servers, ramp_limit.largest_step_w(snapshot.inventory.site)
+    site, goal_w, cap_w = snapshot.inventory.site, plan.cap_w[at], snapshot.cap_w[at]
+    if not (stops := snapshot.measured[at] & ~plan.priced[at]).any():
+        return goal_w
+    from_w = select(snapshot.run[at], cap_w, snapshot.inventory.idle_w[at])
+    wanted_w = excess(np.minimum(goal_w, snapshot.draws.high_w[at] * MISJUDGED) - from_w)
+    # With less to raise, the ramp would run out of work before the first steps had settled.
+    if wanted_w.sum() < ramp_limit.top_pace_w_per_s(site) * snapshot.ratings.cap_check_s:
+        return goal_w
     sure_w = snapshot.likely.low_w[at]
-    stops = snapshot.measured[at] & ~plan.priced[at] & (raises.slow_w < SMALL * largest_w)
-    stops &= sure_w - snapshot.cap_w[at] > WORTH_AN_ORDER * sure_w
-    return select(stops, sure_w, np.inf)
+    stops &= wanted_w < SMALL * ramp_limit.largest_step_w(site)
+    stops &= sure_w - cap_w > WORTH_AN_ORDER * sure_w
+    return select(stops, np.minimum(sure_w, goal_w), goal_w)
 
 
 def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:

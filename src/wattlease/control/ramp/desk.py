@@ -10,13 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import SUSTAINED, RampBook
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims
 from wattlease.control.ramp.headroom import RoomUnderLimits
-from wattlease.control.ramp.queue import RaiseQueue, as_claims, line_up
+from wattlease.control.ramp.queue import RaiseQueue, as_claims, is_outgrown, line_up
 from wattlease.control.ramp.ripple import SiteRipple, Troughs
 from wattlease.control.ramp.saves import SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
@@ -26,6 +26,11 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model.timing import LeaseTime
+
+LONG_QUEUE = 500
+"""Of servers."""
+SLIVER = 0.2
+"""Of the book's room. What is left unused for a round or two is still there for the next."""
 
 
 class GrantedRises(NamedTuple):
@@ -76,10 +81,12 @@ class RampDesk:
         self._note_wanted(snapshot, raises, capped)
         self.book.withdraw(Cause.RAISE)
         busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
-        queue = line_up(
-            raises[: 0 if busy else None], snapshot, ripple, wanted.first, wanted.slices_stay
-        )
-        granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
+        if busy or not self._is_worth_a_round(raises, snapshot, ripple, wanted.first):
+            granted = raises[:0]
+        else:
+            free_w = NEVER if len(raises.servers) < LONG_QUEUE else self.book.free_w(snapshot.now)
+            queue = line_up(raises, snapshot, ripple, wanted, free_w)
+            granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
         if not self._capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
         return GrantedRises(granted, shifts, capped, ceiling_w[capped])
@@ -169,6 +176,18 @@ class RampDesk:
         self.waiting_w = snapshot.top_w * snapshot.envelope.standing.rising
         self.waiting_w[raises.servers] = raises.level_w
 
+    def _is_worth_a_round(
+        self, raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask
+    ) -> bool:
+        """A long queue is costly to line up, so it waits until the book has more than a sliver."""
+        book, now, at = self.book, snapshot.now, raises.servers
+        if len(at) < LONG_QUEUE or first[at].any() or is_outgrown(ripple, snapshot):
+            return len(at) > 0
+        if book.free_w(now) < SLIVER * book.room_w:
+            book.note_wait(Cause.RAISE, Priority.ORDINARY, now)
+            return False
+        return True
+
     def _grant_raises(
         self,
         queue: RaiseQueue,
@@ -178,10 +197,12 @@ class RampDesk:
         ripple: SiteRipple,
     ) -> Raises:
         book, now = self.book, snapshot.now
-        raises = self._headroom.fitting_raises(queue.raises, snapshot, wanted.first)
+        releases = self._headroom.fitting_raises(queue.releases, snapshot, wanted.first)
+        at = releases.raises.servers
         priority = Priority.FILLS_GAP if queue.fills_gap else Priority.ORDINARY
-        if (promised := wanted.first[raises.servers] & ~snapshot.run[raises.servers]).any():
-            raises, priority = raises[promised], max(priority, Priority.PROMISED)
+        if (promised := wanted.first[at] & ~snapshot.run[at]).any():
+            releases, priority = releases.only(promised), max(priority, Priority.PROMISED)
+        raises = releases.raises
         if not len(raises.servers):
             return raises
         # In a clear book the first raise goes whatever its size, so it must choose its moment.
@@ -191,7 +212,7 @@ class RampDesk:
         # A probe's slices end soon, and then there is more room.
         alone = alone and not (wanted.measuring.any() and ripple.shapes_w.any())
         alone = alone and (priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot))
-        claims = as_claims(raises, snapshot, priority, swings, ripple)
+        claims = as_claims(releases, snapshot, priority, swings, ripple)
         raises = raises[: book.grant(claims, now, alone)]
         if count := len(raises.servers):
             self._unanswered.append(

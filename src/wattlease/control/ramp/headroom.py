@@ -7,7 +7,7 @@ from wattlease.control.bounds.allowances import SIGMAS
 from wattlease.control.plan.launches import in_one_go
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import LimitRoom
-from wattlease.control.ramp.releases import ripple_peak_change_w
+from wattlease.control.ramp.releases import Releases
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import lasting_failed_cap_chance
@@ -57,25 +57,27 @@ class RoomUnderLimits:
     def spend_anywhere(self, rise_w: float, now: LeaseTime, shown_by: LeaseTime) -> None:
         self._unseen = [*(each for each in self._unseen if now < each[0]), (shown_by, rise_w)]
 
-    def fitting_raises(self, raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
+    def fitting_raises(self, releases: Releases, snapshot: SiteSnapshot, first: Mask) -> Releases:
         """Under each limit, these raises as far as they fit. One that is `first` cannot flap."""
         for room in self.rooms:
+            raises = releases.raises
             if not len(at := raises.servers):
                 break
             inside = self._inventory.within(room.scope)[at]
             wary = (self._relapsed_at[at] > snapshot.now - WARY_S) & ~snapshot.run[at] & ~first[at]
             needed_w = np.cumsum(raises.level_w * np.where(wary, MORE_ROOM, 1) * inside)
             # A job that is released takes its slices' share of the ripple's peak with it.
-            peak_w = ripple_peak_change_w(raises, snapshot, room.scope)
+            peak_w = releases.peak_change_w(room.scope)
             most_w = np.minimum(
                 room.raises_w + np.clip(-peak_w, 0, room.rippled_w),
                 room.safe_w - hidden_w(snapshot, raises, room.scope) - peak_w,
             )
             fits = np.logical_and.accumulate(needed_w <= most_w)
-            # A unit's servers in other places gain nothing by rising without those in this one.
-            tied = snapshot.units.within(room.scope)[snapshot.units.row[at]]
-            raises = raises[fits[in_one_go(snapshot, at)] | ~tied]
-        return raises
+            if not fits[-1]:
+                # A unit's servers in other places gain nothing by rising without those in this one.
+                tied = snapshot.units.within(room.scope)[snapshot.units.row[at]]
+                releases = releases.only(fits[in_one_go(snapshot, at)] | ~tied)
+        return releases
 
     def spend_on_raises(self, raises: Raises, snapshot: SiteSnapshot) -> None:
         self.spend(at := raises.servers, raises.level_w)
@@ -88,13 +90,15 @@ def hidden_w(snapshot: SiteSnapshot, raises: Raises, scope: int) -> Floats:
 
     A paused server does not show that its cap failed. On a small site one is more than the slack.
     """
-    draws, inside = snapshot.draws, snapshot.inventory.within(scope)
-    most_w = np.minimum(draws.high_w + snapshot.inventory.checkpoint_w, snapshot.inventory.peak_w)
-    gap_w = np.maximum(most_w - snapshot.cap_w, 0) * (inside & snapshot.has_job & ~draws.capless)
     unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
-    resumed_w = gap_w[raises.servers] * ~snapshot.run[raises.servers]
-    one_w = np.maximum.accumulate(resumed_w).clip(gap_w[unchecked].max(initial=0))
-    all_w, squares = (np.cumsum(resumed_w**n) + (gap_w[unchecked] ** n).sum() for n in (1, 2))
+    at = np.append(raises.servers, np.flatnonzero(unchecked))
+    draws, inventory = snapshot.draws, snapshot.inventory
+    most_w = np.minimum(draws.high_w[at] + inventory.checkpoint_w[at], inventory.peak_w[at])
+    counts = inventory.within(scope)[at] & snapshot.has_job[at] & ~draws.capless[at]
+    gap_w, count = np.maximum(most_w - snapshot.cap_w[at], 0) * counts, len(raises.servers)
+    resumed_w, unchecked_w = gap_w[:count] * ~snapshot.run[raises.servers], gap_w[count:]
+    one_w = np.maximum(np.maximum.accumulate(resumed_w), unchecked_w.max(initial=0))
+    all_w, squares = (np.cumsum(resumed_w**n) + (unchecked_w**n).sum() for n in (1, 2))
     failed = lasting_failed_cap_chance(snapshot.ratings)
     likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
     worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))

@@ -7,15 +7,17 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Mask
 from wattlease.control.plan.raises import Raises
+from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims
-from wattlease.control.ramp.releases import in_balance, mending, ripple_growth_w
+from wattlease.control.ramp.releases import Releases, allowed_ripple_w
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.ramp.swings import HeldSwings
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 
 class RaiseQueue(NamedTuple):
-    raises: Raises
+    releases: Releases
+    """The raises, with the slices that they end."""
     fills_gap: bool
     """They end slices that make the ripple too large, each during its own slice."""
     needed: bool
@@ -23,28 +25,34 @@ class RaiseQueue(NamedTuple):
 
 
 def line_up(
-    raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask, slices_stay: bool
+    raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises, free_w: float
 ) -> RaiseQueue:
     """The raises that may go beside the slices, in an order that keeps the slices even."""
-    if not (len(raises.servers) and ripple.slicing.any()):
-        return RaiseQueue(raises, fills_gap=False, needed=True)
-    if ripple.can_be_ended:
-        raises = raises[~_waits_for_slices_to_end(raises, snapshot, ripple, first)]
+    if len(raises.servers) and ripple.can_be_ended:
+        raises = raises[~_waits_for_slices_to_end(raises, snapshot, ripple, wanted.first)]
     # Slices must end somehow, unless a limit keeps others that they would leave uneven.
-    needed = bool(first[raises.servers].any() or not slices_stay)
-    if len((mends := mending(raises, snapshot, ripple.known_w)).servers):
-        return RaiseQueue(mends, fills_gap=True, needed=needed)
-    return RaiseQueue(in_balance(raises, snapshot, ripple.known_w, needed), False, needed)
+    needed = bool(wanted.first[raises.servers].any() or not wanted.slices_stay)
+    releases = Releases(raises, snapshot)
+    if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.known_w)).servers):
+        return RaiseQueue(Releases(mends, snapshot), fills_gap=True, needed=needed)
+    balanced = releases.in_balance(ripple.known_w, free_w, needed)
+    return RaiseQueue(Releases(balanced, snapshot), fills_gap=False, needed=needed)
+
+
+def is_outgrown(ripple: SiteRipple, snapshot: SiteSnapshot) -> bool:
+    size_w = float(np.ptp(ripple.known_w))
+    return size_w > 0 and size_w > allowed_ripple_w(snapshot)
 
 
 def as_claims(
-    raises: Raises,
+    releases: Releases,
     snapshot: SiteSnapshot,
     priority: Priority,
     swings: HeldSwings,
     ripple: SiteRipple,
 ) -> RiseClaims:
     """Each begins as its agent takes the raise, which expires if that is too late."""
+    raises = releases.raises
     at, inventory = raises.servers, snapshot.inventory
     timed = inventory.timed_alike[inventory.type[at]]
     watts = np.empty((len(Course), len(at)))
@@ -58,7 +66,7 @@ def as_claims(
         priority,
         snapshot.units.row[at],
         swings.after_each(raises),
-        ripple_growth_w(raises, snapshot, ripple.known_w),
+        releases.growth_w(ripple.known_w),
     )
 
 
@@ -73,8 +81,9 @@ def _waits_for_slices_to_end(
     row, running = units.row[at], snapshot.run[at]
     # The ripple can grow to its most as jobs are released, and a freed swing is not taken back.
     widest_w = ramp_limit.largest_step_w(site) - ramp_limit.most_ripple_w(site)
-    wide = units.size[row] * (draws.high_w[at] - draws.low_w[at]) > widest_w
-    waits: Mask = running & wide & (raises.cap_w > draws.low_w[at])
+    waits: Mask = running & (raises.cap_w > draws.low_w[at])
+    if waits.any():
+        waits &= units.sum(draws.high_w - draws.low_w)[row] > widest_w
     if (first[at] & draws.sliced[at] & ~running).any():
         waits |= running  # Other slices may have to end before that job's can.
     if (wakes := ~(running | draws.sliced[at] | first[at])).any():

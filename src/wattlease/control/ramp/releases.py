@@ -1,9 +1,12 @@
 """The order in which sliced jobs are released, and what each release does to the ripple."""
 
+from functools import cached_property
+
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints
+from wattlease.control.arrays import Floats, Ints, Mask, excess
+from wattlease.control.groups import Groups
 from wattlease.control.plan.balance import fillers, release_order
 from wattlease.control.plan.raises import Raises
 from wattlease.control.servers.inventory import WHOLE_SITE
@@ -15,91 +18,114 @@ SPLIT = 0.125
 """If no sliced gang can be released whole, this share of each one's servers goes first."""
 
 
-def in_balance(
-    raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats, needed: bool, split: bool = False
-) -> Raises:
-    """The first of these raises, in an order that keeps the slices that are left even.
+class Releases:
+    """The slices that a queue of raises would end. Jobs are numbered as they come in the queue."""
 
-    If none can go evenly, one goes all the same, but past the ripple's room only if it is `needed`.
-    """
-    if (released := _released(raises, snapshot)) is None:
-        return raises
-    pulses, job = released
-    order = release_order(pulses, ripple_w, snapshot.inventory.site, split, snapshot.slices_room_w)
-    if not len(order):
-        # The same share of every gang takes the same share off the ripple.
-        rank = np.arange(len(job)) - np.searchsorted(job, job)
-        return in_balance(
-            raises[rank < SPLIT * np.bincount(job)[job]], snapshot, ripple_w, needed, True
-        )
-    if split and not needed:
-        sizes_w = np.ptp(ripple_w - np.cumsum(pulses[order].each_w(), axis=0), axis=1)
-        if sizes_w.max() > max(snapshot.slices_room_w, np.ptp(ripple_w)):
+    def __init__(self, raises: Raises, snapshot: SiteSnapshot) -> None:
+        self.raises, self._snapshot, at = raises, snapshot, raises.servers
+        self._ends_slices = snapshot.draws.sliced[at] & ~snapshot.run[at]
+        self._ends_any = bool(self._ends_slices.any())
+
+    def in_balance(
+        self, ripple_w: Floats, free_w: float, needed: bool, split: bool = False
+    ) -> Raises:
+        """The first of the raises, enough to fill `free_w`, in an order that keeps the rest even.
+
+        If none can go evenly, one goes all the same, but past the ripple's room only if `needed`.
+        """
+        if not self._ends_any:
+            return self.raises
+        snapshot, raises, pulses, job = self._snapshot, self.raises, self._pulses, self._jobs.row
+        room_w = snapshot.slices_room_w
+        order = release_order(pulses, ripple_w, snapshot.inventory.site, split, room_w, free_w)
+        if not len(order):
+            # The same share of every gang takes the same share off the ripple.
+            rank = np.arange(len(job)) - self._jobs.head
+            part = Releases(raises[rank < SPLIT * self._jobs.size[job]], snapshot)
+            return part.in_balance(ripple_w, free_w, needed, split=True)
+        if split and not needed:
+            sizes_w = np.ptp(ripple_w - np.cumsum(pulses[order].each_w(), axis=0), axis=1)
+            if sizes_w.max() > max(room_w, np.ptp(ripple_w)):
+                return raises[:0]
+        turn = np.full(self._jobs.count, -1)
+        turn[order] = np.arange(len(order))
+        chosen = np.flatnonzero(turn[job] >= 0)
+        return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
+
+    def mending(self, ripple_w: Floats) -> Raises:
+        """The releases that cut down a ripple which has outgrown its room.
+
+        A job that is released during its own slice does not rise. It only fails to fall, and so
+        fills a gap, such as sliced jobs leave when they end.
+        """
+        snapshot, raises = self._snapshot, self.raises
+        if not self._ends_any or np.any(snapshot.former_slices_w(WHOLE_SITE)):
             return raises[:0]
-    turn = np.full(len(pulses.height_w), -1)
-    turn[order] = np.arange(len(order))
-    chosen = np.flatnonzero(turn[job] >= 0)
-    return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
+        duty = snapshot.draws.duty[raises.servers[self._jobs.heads]]
+        position_s = (snapshot.calendar_s - self._pulses.start_s.astype(float)) % PERIOD_S
+        in_slice = position_s < duty * PERIOD_S - snapshot.inventory.site.timing.raise_s
+        slot = int(snapshot.calendar_s % PERIOD_S / SLOT_S)
+        chosen = fillers(self._pulses, in_slice, ripple_w, allowed_ripple_w(snapshot), slot)
+        return raises[chosen[self._jobs.row] & ~snapshot.run[raises.servers]]
+
+    def growth_w(self, ripple_w: Floats) -> Floats | float:
+        """After each raise: the most that the ripple has grown so far."""
+        if not self._ends_any:
+            return 0.0
+        after_w = ripple_w - self._ended_w
+        higher_w, deeper_w = (
+            after_w.max(axis=1) - ripple_w.max(),
+            ripple_w.min() - after_w.min(axis=1),
+        )
+        return self._by_raise(np.maximum.accumulate(excess(higher_w) + excess(deeper_w)))
+
+    def peak_change_w(self, scope: int) -> Floats | float:
+        """After each raise: by how much a scope's ripple peaks higher than it does now."""
+        if not self._ends_any:
+            return 0.0
+        snapshot = self._snapshot
+        if (inside := snapshot.inventory.within(scope)[self.raises.servers]).all():
+            ended_w = self._ended_w
+        else:
+            ended_w = np.cumsum(self._pulses_of(self._ends_slices & inside).each_w(), axis=0)
+        ripple_w = snapshot.ripple_under_w(snapshot.run, scope)
+        return self._by_raise((ripple_w - ended_w).max(axis=1) - ripple_w.max())
+
+    def only(self, chosen: Mask) -> "Releases":
+        return self if chosen.all() else Releases(self.raises[chosen], self._snapshot)
+
+    @cached_property
+    def _jobs(self) -> Groups:
+        row = self._snapshot.units.row[self.raises.servers]
+        return Groups(first_of_run(row))
+
+    @cached_property
+    def _pulses(self) -> Pulses:
+        return self._pulses_of(self._ends_slices)
+
+    @cached_property
+    def _ended_w(self) -> Floats:
+        """By job and slot: the ripple that it and the jobs before it take with them."""
+        return np.cumsum(self._pulses.each_w(), axis=0)
+
+    def _pulses_of(self, ended: Mask) -> Pulses:
+        at = self.raises.servers
+        return self._snapshot.draws[at].pulses(self._jobs, self._snapshot.cap_w[at], ended)
+
+    def _by_raise(self, by_job_w: Floats) -> Floats:
+        """Part of a gang changes a ripple's size by no more than its share."""
+        count = len(self.raises.servers)
+        ends = np.append(self._jobs.heads, count)
+        return np.interp(np.arange(1, count + 1), ends, np.append(0, by_job_w))
 
 
-def mending(raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats) -> Raises:
-    """The releases that cut down a ripple which has outgrown its room, as when sliced jobs end.
-
-    A job that is released during its own slice does not rise. It only fails to fall, and so fills
-    a gap. These need no room in the ramp, of which such a ripple leaves none.
-    """
-    site = snapshot.inventory.site
-    allowed_w = max(ramp_limit.most_ripple_w(site), snapshot.slices_room_w)
-    if np.ptp(ripple_w) <= allowed_w or np.any(snapshot.former_slices_w(WHOLE_SITE)):
-        return raises[:0]
-    if (released := _released(raises, snapshot)) is None:
-        return raises[:0]
-    pulses, job = released
-    duty = snapshot.draws.duty[raises.servers[np.diff(job, prepend=-1) > 0]]
-    position_s = (snapshot.calendar_s - pulses.start_s.astype(float)) % PERIOD_S
-    in_slice = position_s < duty * PERIOD_S - site.timing.raise_s
-    slot = int(snapshot.calendar_s % PERIOD_S / SLOT_S)
-    chosen = fillers(pulses, in_slice, ripple_w, allowed_w, slot)
-    return raises[chosen[job] & ~snapshot.run[raises.servers]]
+def allowed_ripple_w(snapshot: SiteSnapshot) -> float:
+    """A ripple that is larger than this has outgrown its room."""
+    return max(ramp_limit.most_ripple_w(snapshot.inventory.site), snapshot.slices_room_w)
 
 
-def ripple_growth_w(raises: Raises, snapshot: SiteSnapshot, ripple_w: Floats) -> Floats:
-    """After each raise that `in_balance` gave: the most that the ripple has grown so far."""
-    if (released := _released(raises, snapshot)) is None:
-        return np.zeros(len(raises.servers))
-    pulses, job = released
-    after_w = ripple_w - np.cumsum(pulses.each_w(), axis=0)
-    grown_w = (after_w.max(axis=1) - ripple_w.max()).clip(0) + (
-        ripple_w.min() - after_w.min(axis=1)
-    ).clip(0)
-    return _by_raise(np.maximum.accumulate(grown_w), job)
-
-
-def ripple_peak_change_w(raises: Raises, snapshot: SiteSnapshot, scope: int) -> Floats:
-    """After each of those raises: by how much a scope's ripple peaks higher than it does now."""
-    if (released := _released(raises, snapshot, scope)) is None:
-        return np.zeros(len(raises.servers))
-    (pulses, job), ripple_w = released, snapshot.ripple_under_w(snapshot.run, scope)
-    after_w = ripple_w - np.cumsum(pulses.each_w(), axis=0)
-    return _by_raise(after_w.max(axis=1) - ripple_w.max(), job)
-
-
-def _by_raise(by_job_w: Floats, job: Ints) -> Floats:
-    """Part of a gang changes a ripple's size by no more than its share."""
-    ends = np.append(0, np.cumsum(np.bincount(job)))
-    return np.interp(np.arange(len(job)) + 1, ends, np.append(0, by_job_w))
-
-
-def _released(
-    raises: Raises, snapshot: SiteSnapshot, scope: int = WHOLE_SITE
-) -> tuple[Pulses, Ints] | None:
-    """The slices that these raises end, by job, and each raise's job. None if they end none."""
-    resumed = np.zeros(snapshot.inventory.count, bool)
-    resumed[raises.servers] = True
-    resumed &= ~snapshot.run & snapshot.draws.sliced & snapshot.inventory.within(scope)
-    if not resumed.any():
-        return None
-    row = snapshot.units.row[raises.servers]
-    first = np.diff(row, prepend=-1) != 0
-    pulses = snapshot.draws.pulses(snapshot.units, snapshot.cap_w, resumed)
-    return pulses[row[first]], np.cumsum(first) - 1
+def first_of_run(values: Ints) -> Ints:
+    """For each element: where the run of equal values that it lies in begins."""
+    first = np.arange(len(values))
+    first[1:] *= values[1:] != values[:-1]
+    return np.maximum.accumulate(first)

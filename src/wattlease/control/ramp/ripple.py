@@ -12,7 +12,9 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.groups import Groups
 from wattlease.control.plan.raises import Raises, rippling
+from wattlease.control.ramp.releases import first_of_run
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -76,7 +78,7 @@ class SiteRipple:
             return True
         resumed = np.zeros(snapshot.inventory.count, bool)
         resumed[one.servers] = ~snapshot.run[one.servers]
-        ended_w = snapshot.draws.pulses(snapshot.units, snapshot.cap_w, resumed).ripple_w()
+        ended_w = _ripple_of_w(snapshot, resumed, snapshot.cap_w)
         added_w = rise_w - ended_w - _unmeasured_ripple_w(snapshot, resumed)
         rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in shapes_w], axis=0)
         slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
@@ -123,6 +125,13 @@ class Troughs:
         return ripple.peak_w - min(self._trough_w, *(trough_w for _, trough_w in self._ended))
 
 
+def _ripple_of_w(snapshot: SiteSnapshot, few: Mask, cap_w: Floats) -> Floats:
+    """The ripple of a few servers' slices, at a cost that does not grow with the site."""
+    at = np.flatnonzero(few)
+    gangs = Groups(first_of_run(snapshot.units.row[at]))
+    return snapshot.draws[at].pulses(gangs, cap_w[at], few[at]).ripple_w()
+
+
 def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
     """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
     draws = snapshot.draws
@@ -141,8 +150,7 @@ def _with_unheard_w(ripple_w: Floats, snapshot: SiteSnapshot) -> Floats:
     unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
     if not (ripple_w.any() and unheard.any()):
         return ripple_w
-    pulses = snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unheard)
-    wider_w = ripple_w + pulses.ripple_w()
+    wider_w = ripple_w + _ripple_of_w(snapshot, unheard, snapshot.inventory.min_cap_w)
     outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
     return wider_w if outgrown else ripple_w
 
@@ -153,7 +161,7 @@ def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
     unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
     if not unsure.any():
         return 0.0
-    return snapshot.draws.pulses(snapshot.units, snapshot.inventory.min_cap_w, unsure).ripple_w()
+    return _ripple_of_w(snapshot, unsure, snapshot.inventory.min_cap_w)
 
 
 def _best_w(rises_w: Floats) -> float:

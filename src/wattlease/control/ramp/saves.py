@@ -59,8 +59,8 @@ class SaveClaims:
     def watch(self, snapshot: SiteSnapshot) -> None:
         """Follow the saves by the servers' reports, which also show those of an earlier leader."""
         heard = snapshot.responsive & snapshot.current
-        saving = (snapshot.phase == Phase.SAVING) & ~self._holding
-        saving |= (snapshot.phase == Phase.HELD) & self._returning
+        saving = (snapshot.phase == Phase.SAVING.value) & ~self._holding
+        saving |= (snapshot.phase == Phase.HELD.value) & self._returning
         saving = np.flatnonzero(saving & heard)
         self._open(saving[self._token[saving] != snapshot.allocations.token[saving]], snapshot)
         self._saving_at[saving] = snapshot.now

@@ -9,6 +9,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, between, select
 from wattlease.control.plan.raises import Raises, light_phase_w
 from wattlease.control.ramp.claims import Swings, chance_of_a_step
+from wattlease.control.ramp.releases import first_of_run
 from wattlease.control.ramp.strays import MEMORY_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
@@ -34,8 +35,7 @@ class HeldSwings:
         freed_w = (step_w - self._step_w[at]).astype(float)
         all_freed_w = np.cumsum(freed_w)
         # A job's raises lie together, so its own part is what has been freed since its first.
-        begins = np.diff(row, prepend=-1) != 0
-        own_w = all_freed_w - np.maximum.accumulate((all_freed_w - freed_w) * begins)
+        own_w = all_freed_w - (all_freed_w - freed_w)[first_of_run(row)]
         unit_w = self.unit_steps_w[row] + own_w
         grown = (2 * unit_w - freed_w) * freed_w * chance_of_a_step(snapshot.job_period_s[row])
         return Swings(
@@ -53,7 +53,7 @@ def free_swings(snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
 
 def awaited_writes_w(snapshot: SiteSnapshot) -> Floats:
     """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
-    waiting = (snapshot.phase == Phase.SAVING) & (snapshot.allocations.save_s > 0)
+    waiting = (snapshot.phase == Phase.SAVING.value) & (snapshot.allocations.save_s > 0)
     return snapshot.inventory.checkpoint_w * waiting
 
 
