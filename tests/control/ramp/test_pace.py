@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from tests.control.live import LiveSite
 from tests.control.power.test_ramp import SITE, STEP_S, quiet_book, steepest_w
@@ -56,6 +57,19 @@ def test_no_mix_of_acknowledged_rises_passes_the_limit(seed):
         recovery.ask(now, rng.choice((20, 2000)), course, late_s, takes_s[course])
         now += rng.uniform(0.05, 0.5)
     assert recovery.steepest_w <= 1e6 + 1
+
+
+@pytest.mark.parametrize("true_s", [2.0, 0.01])
+def test_caps_count_as_alike_only_if_they_were_seen_to_fall_gradually(true_s):
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    physics = live.cluster.plant.physics
+    physics._ratings = structs.replace(physics._ratings, cap_settle_s=true_s)
+    live.wait(20)
+    live.take_offer("e", 10, hold_s=2)
+    live.wait(9)
+    live.cluster.leader().kill()
+    live.wait(20)
+    assert live.snapshot().inventory.timed_alike.tolist() == [true_s > 1]
 
 
 def test_a_capped_site_comes_back_at_four_fifths_of_the_limit():

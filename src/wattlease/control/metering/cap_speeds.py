@@ -28,8 +28,8 @@ SLOW = 1.25
 """Times the rating. Under that, the samples' own error could explain it."""
 ALIKE = 0.75
 """Times the rating. The types whose caps mostly take at least this long are taken to move alike."""
-LEAST_COURSES = 2
-"""Of falls that were read while a rated one would still have been under way."""
+MID_FALL = 0.3, 0.82
+"""Times the rating. A reading from this stretch shows whether a cap falls gradually."""
 NEWS = 0.05
 """A slow finding is replaced by one that differs by this share."""
 
@@ -47,8 +47,10 @@ class CapSpeeds:
         """It was answering, and its job running, at the last look. A resume is no fall."""
         self._due = np.zeros(inventory.count, bool)
         """Its cap was lowered from a known point, and that fall has not been sampled."""
+        self._noted = np.zeros(inventory.count, bool)
+        """The course of that fall has been noted."""
         self._falls = np.zeros((3, inventory.count))
-        """When that was, from where, and to where."""
+        """When it began, from where, and to where."""
         self._free_w = np.zeros(inventory.count, np.float32)
         """Its last reading before a probe capped it."""
         self._samples_s: defaultdict[int, deque[float]] = defaultdict(
@@ -57,7 +59,7 @@ class CapSpeeds:
         self._courses: defaultdict[int, deque[bool]] = defaultdict(
             lambda: deque(maxlen=KEPT_SAMPLES)
         )
-        """By type: whether each such fall was gradual."""
+        """By type: whether each fall that was read in its middle was gradual."""
         logged = self._logged()
         self.rated_inventory = inventory
         """A copy of the inventory with the findings. Each new one makes another copy."""
@@ -101,16 +103,10 @@ class CapSpeeds:
         """Returns the servers whose falls it has just timed, or given up on."""
         self._follow(snapshot, probed)
         due = self._due.copy()
-        servers, elapsed_s, left = self._sample(snapshot)
-        # One that is over already took at least until the reading before, as when a cap is late.
-        at_least_s = np.maximum(elapsed_s - self._inventory.site.timing.renew_s, 0)
-        settle_s = np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
-        telling = (left > SETTLED) | (elapsed_s < (1 - left) * ALIKE * self._rated_s)
+        servers, settle_s = self._sample(snapshot)
         kinds = self._inventory.type[servers]
         for kind in np.unique(kinds).tolist():
             self._samples_s[kind].extend(settle_s[kinds == kind].tolist())
-            courses = settle_s[(kinds == kind) & telling] > ALIKE * self._rated_s
-            self._courses[kind].extend(courses.tolist())
             if len(self._samples_s[kind]) >= LEAST_SAMPLES:
                 self.conclude(kind)
         self._log()
@@ -121,14 +117,11 @@ class CapSpeeds:
         quick_s, usual_s = np.quantile(self._samples_s[kind], (QUICKER, 0.5)).tolist()
         return float(usual_s if self._is_slow(quick_s) else quick_s)
 
-    def _sample(self, snapshot: SiteSnapshot) -> tuple[Ints, Floats, Floats]:
-        """The falls that can be timed now, how long each has run, and the share that is left.
-
-        That is by the first reading from past the middle of a rated fall that shows it under way.
-        """
+    def _sample(self, snapshot: SiteSnapshot) -> tuple[Ints, Floats]:
+        """By the first reading from past the middle of a rated fall that shows it under way."""
         envelope, site = snapshot.envelope, self._inventory.site
         if not len(at := np.flatnonzero(self._due)):
-            return at, np.zeros(0), np.zeros(0)
+            return at, np.zeros(0)
         began_at, from_w, cap_w = self._falls[:, at]
         draw_w = envelope.server_table.readings["draw_w"][at]
         elapsed_s = envelope.standing.heard[at] - began_at - site.ratings.meter_lag_s
@@ -140,7 +133,22 @@ class CapSpeeds:
         telling = (cap_w < was_w * (1 - LEAST_FALL)) & (elapsed_s < RESTED_S)
         ripe = telling & (elapsed_s > self._rated_s / 2) & (draw_w < was_w * (1 - MOVED))
         self._due[at] = telling & ~ripe
-        return at[ripe], elapsed_s[ripe], (draw_w - cap_w)[ripe] / (from_w - cap_w)[ripe]
+        left = (draw_w - cap_w) / np.maximum(from_w - cap_w, 1)
+        moved = telling & (draw_w < was_w * (1 - MOVED))
+        self._note_courses(at[moved], elapsed_s[moved] / max(self._rated_s, 1e-3), left[moved])
+        left, elapsed_s = left[ripe], elapsed_s[ripe]
+        # One that is over already took at least until the reading before, as when a cap is late.
+        at_least_s = np.maximum(elapsed_s - site.timing.renew_s, 0)
+        return at[ripe], np.where(left > SETTLED, elapsed_s / (1 - left), at_least_s)
+
+    def _note_courses(self, servers: Ints, elapsed: Floats, left: Floats) -> None:
+        """`elapsed` is a share of the rated time, and `left` a share of the fall."""
+        new = ~self._noted[servers] & (MID_FALL[0] < elapsed) & (elapsed < MID_FALL[1])
+        self._noted[servers[new]] = True
+        gradual = left > np.maximum(1 - elapsed / ALIKE, SETTLED / 2)
+        kinds = self._inventory.type[servers]
+        for kind in np.unique(kinds[new]).tolist():
+            self._courses[kind].extend(gradual[new & (kinds == kind)].tolist())
 
     def _follow(self, snapshot: SiteSnapshot, probed: Mask) -> None:
         """A fall is timed from its first order, through any trims.
@@ -157,6 +165,7 @@ class CapSpeeds:
         new = np.flatnonzero(changes.at > np.maximum(self._changed_at, server_table.since) + rest_s)
         self._due[new] = self._heeded[new] & (server_table.cap_w[new] <= cap_w[new] + 1)
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive & snapshot.running
+        self._noted[new] = False
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
         np.copyto(self._free_w, server_table.readings["draw_w"], where=~probed)
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
@@ -189,7 +198,7 @@ class CapSpeeds:
 
     def _is_gradual(self, kind: int) -> bool:
         courses = self._courses[kind]
-        return len(courses) >= LEAST_COURSES and sum(courses) >= (1 - QUICKER) * len(courses)
+        return bool(courses) and sum(courses) >= (1 - QUICKER) * len(courses)
 
     def _rate(self) -> None:
         seen_s = max(self._settle_s.values(), default=0.0)

@@ -34,7 +34,9 @@ class Raises:
     """The most that it can rise at once, and while its cap settles."""
 
     def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
-        return Raises(*(column[chosen] for column in vars(self).values()))
+        if isinstance(chosen, np.ndarray) and chosen.dtype == bool and chosen.all():
+            return self
+        return Raises(*[column[chosen] for column in vars(self).values()])
 
 
 def rippling(draws: Draws) -> Mask:

@@ -81,7 +81,7 @@ class RampDesk:
         self._note_wanted(snapshot, raises, capped)
         self.book.withdraw(Cause.RAISE)
         busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
-        if busy or not self._is_worth_a_round(raises, snapshot, ripple, wanted.first):
+        if busy or not self._is_worth_a_round(raises, snapshot, ripple, wanted):
             granted = raises[:0]
         else:
             free_w = NEVER if len(raises.servers) < LONG_QUEUE else self.book.free_w(snapshot.now)
@@ -177,13 +177,16 @@ class RampDesk:
         self.waiting_w[raises.servers] = raises.level_w
 
     def _is_worth_a_round(
-        self, raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask
+        self, raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
     ) -> bool:
-        """A long queue is costly to line up, so it waits until the book has more than a sliver."""
+        """A long queue is costly to line up, so in an event it waits for more than a sliver.
+
+        Afterwards it does not, since that made the reference site's recovery 7% slower.
+        """
         book, now, at = self.book, snapshot.now, raises.servers
-        if len(at) < LONG_QUEUE or first[at].any() or is_outgrown(ripple, snapshot):
+        if len(at) < LONG_QUEUE or not wanted.rooms or wanted.first[at].any():
             return len(at) > 0
-        if book.free_w(now) < SLIVER * book.room_w:
+        if book.free_w(now) < SLIVER * book.room_w and not is_outgrown(ripple, snapshot):
             book.note_wait(Cause.RAISE, Priority.ORDINARY, now)
             return False
         return True
