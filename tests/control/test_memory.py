@@ -1,8 +1,11 @@
 """What one leader has done or seen, and its successor must not forget."""
 
+import re
+
 from tests.control.jobs.test_other_scheduler import SLURM, book_with_room, report
 from tests.control.jobs.test_power_off import half_empty
 from tests.control.live import LiveSite
+from wattlease.control import memory
 from wattlease.model import api
 from wattlease.model.ports import DeviceError
 from wattlease_lab.scenario.schema import JobGroup
@@ -79,3 +82,39 @@ def test_nothing_is_remembered_of_an_event_that_has_been_put_off():
     assert not live.leader.commitments.acting
     live.wait(200)
     assert live.status().servers.off == 0
+
+
+def test_the_next_leader_offers_no_more_reserve_from_a_baseline_that_an_event_has_lowered():
+    live = LiveSite()
+    live.take_offer("e", 2, hold_s=20)
+    live.wait(20)
+    while live.leader.history.held.any():
+        live.wait(0.1)
+    live.wait(1.2)
+    before_mw = live.ask(api.GetReserveOffer()).firm[-1].firm_mw
+    live.cluster.leader().kill()
+    while not (live.cluster.leader() and live.leader and live.leader.settled):
+        live.wait(0.05)
+    after_mw = live.ask(api.GetReserveOffer()).firm[-1].firm_mw
+    live.wait(15)
+    whole_mw = live.ask(api.GetReserveOffer()).firm[-1].firm_mw
+    assert max(before_mw, after_mw) < whole_mw / 2
+
+
+def parts_of(part, seen):
+    """The names of the classes of the leader's parts. A frozen value holds nothing to hand on."""
+    kind = type(part)
+    frozen = getattr(getattr(kind, "__dataclass_params__", None), "frozen", False)
+    ours = kind.__module__.startswith("wattlease.control") and hasattr(part, "__dict__")
+    if ours and not frozen and id(part) not in seen and not kind.__name__.startswith("_"):
+        seen.add(id(part))
+        yield kind.__name__
+        if f"`{kind.__name__}.*`" not in memory.__doc__:
+            for each in vars(part).values():
+                yield from parts_of(each, seen)
+
+
+def test_it_is_written_down_what_becomes_of_every_part_of_a_leader():
+    listed = set(re.findall(r"`(\w+)(?:\.\*)?`", memory.__doc__))
+    parts = set(parts_of(LiveSite(4).leader, set()))
+    assert len(parts) > 30 and parts - listed == set()

@@ -1,4 +1,47 @@
-"""All that crosses a change of leader."""
+"""What becomes of all that a leader knows, when another takes over.
+
+A `Leader` and its parts are made anew for each term. The new one must never be bolder than the old,
+so whatever could hold it back is logged, or is rebuilt from reports, or starts at its worst. A test
+fails if a part is missing from these lists. `Name.*` stands for a part and all that it holds.
+
+Logged, and so read from the ledger:
+  `Memory`, in this file   the events that jobs have left or servers slept for; what was parked or
+                           switched off for each; the servers that failed to power off
+  `Arrivals`               the starts that another scheduler was granted
+  `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
+  `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
+  `StraySwings`            the largest step seen in load of no known job
+  `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
+                           left; events' seconds and verdicts; the firings of reserves
+
+Rebuilt from what servers, relays, stores and the last leader report:
+  `ServerTable.*`, `Observer.*`, `Attendance`   readings, caps in force, what jobs want, shifts of
+                           slices. Until a server answers, it counts at its peak
+  `History.*`, `OutageBackfill`, `SiteMeterValidator`   recent power and trust in the site meter,
+                           which followers get each second; the relays' sums for any gap
+  `CopyManager.*`, `RollCaller.*`, `InstanceReconciler.*`   which store has which copy, and what
+                           runs where. Every proof of a stop is asked for again
+  `Upgrades`, `Maintainer`, `Takeover`, `Armourer`   who has been told what. They are told again
+
+At its worst:
+  `RampDesk`, `RampBook.*`, `SaveClaims`   the ramp is spent, and any job that reads low may be
+                           about to come back from a save
+  `RoomUnderLimits`, `ReserveDesk`   nothing rises before the first round, a second into the term
+  `Grants.*`               every relay may have renewed leases until the term began
+  `OtherScheduler`         the last event's recovery took as long as any may. Under a limit no
+                           start is granted while an earlier leader's grant may be yet to show
+  `Placement`              an offer was made just now, so starts wait for it
+  `Checkpoints`            every attempt that was not committed is void
+  `SleepManager`           a server that is waking may still get an order to shut down
+
+Forgotten, because it is worked out afresh or costs only a little time or throughput:
+  `Governor`               prices, and the credit or debt of a window's mean so far
+  `Events`, `Quotes`       unanswered requests, which clients send again; the load behind an offer
+  `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
+                           last second's ripple; the hour's unlogged part; what has been said
+  `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,
+  `PowerRecorder`, `Sampler`, `Throughput`, `Decisions`, `Outbox`   caches and plumbing
+"""
 
 from collections.abc import Callable
 

@@ -56,8 +56,6 @@ class Evacuation:
     def __post_init__(self, now: LeaseTime) -> None:
         count = self.allocations.inventory.count
         self.promised = PromisedParking(self.commitments, self.schedules.governor, count)
-        self.sleepy: Mask = np.zeros(count, bool)
-        """The servers to switch off whenever they are empty."""
         self._leaving_since = np.full(count, NEVER)
         self._ticked_at = LONG_AGO
         self._memory = self.commitments.memory
@@ -65,6 +63,8 @@ class Evacuation:
             deep = (x for x in self.commitments.near if x.target_w < x.baseline_w)
             for limit in _tightest(deep, now):
                 self._adopt_savings(limit)
+        self.sleepy: Mask = self._kept_asleep()
+        """The servers to switch off whenever they are empty."""
 
     @property
     def parking(self) -> bool:
