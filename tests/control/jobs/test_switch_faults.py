@@ -3,6 +3,7 @@
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.model import leases
 from wattlease.model.ports import DeviceError
 from wattlease_lab.plant.server import PlantServer
@@ -29,7 +30,7 @@ def test_an_empty_server_with_no_reading_may_draw_anything():
     readings["draw_w"][empty] = 0
     snapshot = live.snapshot()
     assert not snapshot.envelope.metered[empty]
-    assert snapshot.envelope.high(snapshot.now).level_w[empty] >= readings["cap_w"][empty]
+    assert confirmed(snapshot, snapshot.now).terms.level_w[empty] >= readings["cap_w"][empty]
     assert snapshot.estimate_w[empty] >= live.leader.inventory.idle_w[empty]
 
 

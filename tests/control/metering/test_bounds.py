@@ -5,8 +5,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
+from wattlease.control.bounds.readings import ReadTerms
 from wattlease.control.metering.outage import proved_w
-from wattlease.control.servers.narrowing import Narrowed
 
 
 def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():
@@ -22,6 +22,7 @@ def test_a_silent_server_is_known_to_draw_only_what_its_switch_shows(reachable, 
         live.cluster.network.cut[server.name] += 1
         live.cluster.plant.set_cut(server.index, not reachable)
     live.wait(12)
-    low_w, high_w = Narrowed(live.snapshot()).servers
+    terms = ReadTerms(live.snapshot(), ())
+    low_w, high_w = terms.low_w(), terms.level_w
     assert low_w[:5] == pytest.approx(least_w)
     assert high_w[:5] == pytest.approx(GPU.min_cap_w, rel=0.01)

@@ -5,6 +5,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, play, site
+from wattlease.control.bounds.allowances import swings_within_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings, ScenarioFault
 
@@ -62,8 +63,8 @@ def test_the_cover_for_a_spread_jobs_swing_is_all_that_the_plant_shows():
     live.wait(12)
     true_w = np.ptp([sample.site_w for sample in live.cluster.samples if sample.t_s > 0]) / 2
     view = live.snapshot()
-    assert view.swing_margin_w(view.job_swing_w, WHOLE_SITE) == pytest.approx(true_w, rel=0.03)
-    assert view.swing_margin_w(view.job_swing_w, 5) == pytest.approx(true_w / 36, rel=0.03)
+    assert swings_within_w(view, view.job_swing_w, WHOLE_SITE) == pytest.approx(true_w, rel=0.03)
+    assert swings_within_w(view, view.job_swing_w, 5) == pytest.approx(true_w / 36, rel=0.03)
     live.assert_kept(live.event("e", 10, 15, drop_mw=0.06))
 
 

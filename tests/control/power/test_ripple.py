@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from wattlease.control.groups import Groups
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.ripple import SLOTS
 from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.readings import ReadTerms
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.inventory import WHOLE_SITE
-from wattlease.control.servers.narrowing import Narrowed
 from wattlease.ledger.records import RollCall
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
@@ -26,8 +27,8 @@ def test_after_a_restore_a_sliced_job_that_the_log_lacks_counts_at_its_cap():
     live.leader.allocations.token[server] += 100
     live.leader.allocations.layout += 1
     snapshot = live.snapshot()
-    assert snapshot.envelope.high(snapshot.now).level_w[server] >= GPU.min_cap_w
-    assert Narrowed(snapshot).servers.high_w[server] >= GPU.min_cap_w
+    assert confirmed(snapshot, snapshot.now).terms.level_w[server] >= GPU.min_cap_w
+    assert ReadTerms(snapshot, ()).level_w[server] >= GPU.min_cap_w
 
 
 def test_two_ignored_caps_of_three_are_inside_it():
@@ -37,7 +38,10 @@ def test_two_ignored_caps_of_three_are_inside_it():
     snapshot = live.snapshot()
     capped_w = snapshot.envelope.changes.falling_cap_w(np.arange(3), snapshot.now)
     assert capped_w.max() < 5300
-    assert snapshot.bound_w(snapshot.now, WHOLE_SITE) >= capped_w.min() + 2 * WORK.busy_w * 0.99
+    assert (
+        confirmed(snapshot, snapshot.now)[WHOLE_SITE].mean_w
+        >= capped_w.min() + 2 * WORK.busy_w * 0.99
+    )
 
 
 def test_a_cap_falls_from_what_the_meter_showed_though_the_job_has_yet_to_be_learned():

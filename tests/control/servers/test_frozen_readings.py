@@ -3,9 +3,9 @@
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.control.bounds.readings import witnessed
 from wattlease.control.servers.changes import FROZEN_S
 from wattlease.control.servers.inventory import WHOLE_SITE
-from wattlease.control.servers.narrowing import Narrowed
 from wattlease_lab.plant.server import PlantServer
 
 
@@ -14,7 +14,7 @@ def test_a_low_reading_bounds_a_running_job_only_while_it_moves(frozen, monkeypa
     live, read_w = LiveSite(4), PlantServer.read_w
     monkeypatch.setattr(PlantServer, "read_w", lambda x: 1300.0 if frozen else read_w(x) / 4)
     live.wait(FROZEN_S + 5)
-    high_w = Narrowed(live.snapshot()).totals([]).high_w[WHOLE_SITE]
+    high_w = witnessed(live.snapshot(), []).high_w[WHOLE_SITE]
     assert (high_w >= live.power_mw() * 1e6) == frozen
 
 

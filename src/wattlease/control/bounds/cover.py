@@ -9,6 +9,17 @@ from collections.abc import Callable, Iterable
 import numpy as np
 
 from wattlease.control.arrays import Floats, largest_sum
+from wattlease.control.servers.snapshot import SiteSnapshot
+
+
+def unspent(view: SiteSnapshot) -> int:
+    """How many more servers may be cut off within the promise."""
+    return max(view.inventory.silent_budget - int(np.count_nonzero(view.silent)), 0)
+
+
+def most_cut_off(view: SiteSnapshot) -> int:
+    """The 5% of the promise, or as many as are silent if those are more."""
+    return max(view.inventory.silent_budget, int(np.count_nonzero(view.silent)))
 
 
 def cover_w(losses_w: Floats, count: int) -> float:

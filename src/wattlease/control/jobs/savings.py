@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.departures import jobs_in
 from wattlease.control.plan.levels import Levels, aims_w
@@ -117,7 +118,7 @@ def _paused_regardless(wanted: Levels, snapshot: SiteSnapshot, sleepy: Mask, par
     emptied = (~snapshot.staying | units.servers(parks)) & ~snapshot.allocations.confirmed_off
     freed_w = inventory.total(sleep_w(snapshot) * (sleepy & emptied), wanted.limit.scope)
     # The meter of a server whose job has just left still shows that job.
-    fading_w = np.maximum(snapshot.held(wanted.at, wanted.limit.scope)[0] - inventory.idle_w, 0)
+    fading_w = np.maximum(confirmed(snapshot, wanted.at).terms.level_w - inventory.idle_w, 0)
     freed_w += inventory.total(
         fading_w * (snapshot.responsive & ~snapshot.has_job), wanted.limit.scope
     )

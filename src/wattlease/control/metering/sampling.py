@@ -5,13 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
+from wattlease.control.bounds.readings import unmeasured_scopes, witnessed
 from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
-from wattlease.control.servers.narrowing import Narrowed
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.replication.clock import CalendarClock
@@ -32,12 +32,10 @@ class Sampler:
 
     def take(self, snapshot: SiteSnapshot, work_share: float) -> Second:
         now, envelope, by_scope = snapshot.now, snapshot.envelope, self.inventory.by_scope
-        power_w = by_scope(snapshot.estimate_w)
         estimated_w = by_scope(snapshot.estimate_w * ~envelope.metered)
-        narrowed = Narrowed(snapshot)
         begun = self.commitments.begun(now)
-        low_w, high_w = narrowed.totals({limit.scope for limit in begun})
-        unmeasured = narrowed.unmeasured()
+        low_w, power_w, high_w = witnessed(snapshot, {limit.scope for limit in begun})
+        unmeasured = unmeasured_scopes(snapshot)
         if not unmeasured[WHOLE_SITE]:
             self._note_contact(snapshot, power_w)
         elif self.server_table.readings["heard"].max() == LONG_AGO:

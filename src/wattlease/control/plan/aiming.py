@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, select
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -70,7 +71,7 @@ def _basis(view: SiteSnapshot, present: list[Levels], spared: Mask) -> tuple[obj
 
 def _miss_w(view: SiteSnapshot, plan: Plan, levels: Levels) -> float:
     planned_w, scope = view.draws.level_w(plan.cap_w, plan.run), levels.limit.scope
-    level_w = select(view.controlled, planned_w, view.envelope.high(levels.at).level_w)
+    level_w = select(view.controlled, planned_w, confirmed(view, levels.at).terms.level_w)
     return view.inventory.total(level_w, scope) + view.offset_w(scope) - levels.aim_w
 
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from wattlease.control.arrays import Floats
+from wattlease.control.bounds.allowances import meter_margin_w, swings_within_w
 from wattlease.control.limits import Limit
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
@@ -58,11 +59,11 @@ def levels(
     """With the jobs' swings and the slices' ripple as they are now, or else as given."""
     swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
     scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
-    meter_w = snapshot.meter_margin_w(snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
-    swing_w = snapshot.swing_margin_w(swings_w, scope)
+    meter_w = meter_margin_w(snapshot, snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
+    swing_w = swings_within_w(snapshot, swings_w, scope)
     # A window may be cancelled at any time, so its mean is kept under the target from the start.
     open_s = max(snapshot.now - limit.due, 0.0)
-    lasting_w = snapshot.swing_margin_w(swings_w * (open_s < snapshot.job_period_s / 2), scope)
+    lasting_w = swings_within_w(snapshot, swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
     ripple_w = snapshot.ripple_w(scope) if ripple_w is None else ripple_w

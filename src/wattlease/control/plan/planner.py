@@ -12,6 +12,7 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, excess, select
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.balance import flips
 from wattlease.control.plan.gaps import unsliceable
 from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
@@ -232,7 +233,9 @@ class Planner:
     def _fixed_w(self) -> Floats:
         """By server: its idle draw, or all that it may draw if it takes no orders."""
         view = self._view
-        return select(view.controlled, view.inventory.idle_w, view.envelope.high(self._at).level_w)
+        return select(
+            view.controlled, view.inventory.idle_w, confirmed(view, self._at).terms.level_w
+        )
 
     def _paid(self, prices: Floats) -> Floats:
         """By unit."""

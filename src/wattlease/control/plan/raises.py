@@ -8,7 +8,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, between, excess, select
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
 from wattlease.model.draws import level_under_cap_w

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from wattlease.control.arrays import Mask, excess
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.levels import REPAY_S, Levels
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import Raises
@@ -42,11 +43,12 @@ class WantedRises(NamedTuple):
 
 def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:
     scope = levels.limit.scope
-    bound_w = view.bound_w(levels.at, scope)
+    its = confirmed(view, levels.at)[scope]
+    bound_w = its.mean_w
     lasting_w = shed.settled_w(levels) + _awaited_w(levels, view, shed)
     room_w = min(levels.aim_w + levels.band_w - lasting_w, levels.rise_w - bound_w)
     # A cap that is found to have failed counts in full, and the cover for the rest stays.
-    room_w = min(room_w, levels.ceiling_w - bound_w - view.held(levels.at, scope)[1])
+    room_w = min(room_w, levels.ceiling_w - bound_w - its.retried_caps_w)
     spare_w, safe_w = levels.ceiling_w - levels.band_w - bound_w, levels.top_w - bound_w
     owed_w = _owed_w(scope, view, shed, plan)
     return LimitRoom(scope, room_w, spare_w, safe_w, levels.rippled_w, owed_w)
@@ -55,7 +57,7 @@ def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> Li
 def may_be_over(levels: Levels, view: SiteSnapshot, shed: Shed) -> bool:
     """Whether the scope may be over its target now, or will be with all that has been shed."""
     limit, most_w = levels.limit, max(levels.top_w, levels.ceiling_w)
-    late = view.now >= limit.due and view.bound_w(levels.at, limit.scope) > most_w
+    late = view.now >= limit.due and confirmed(view, levels.at)[limit.scope].mean_w > most_w
     return late or shed.settled_w(levels) > limit.target_w
 
 
@@ -64,9 +66,8 @@ def credit_after_j(levels: Levels, view: SiteSnapshot, since: LeaseTime) -> floa
     limit, scope = levels.limit, levels.limit.scope
     if view.now < limit.due:
         return levels.credit_j
-    held_w = view.inventory.total(view.envelope.high(view.now).level_w, scope) + view.offset_w(
-        scope
-    )
+    its = confirmed(view, view.now)[scope]
+    held_w = its.levels_w + its.offset_w
     under_w = levels.aim_w - levels.owed_w - held_w
     return levels.credit_j + under_w * (view.now - max(since, limit.due))
 
@@ -76,7 +77,7 @@ def _awaited_w(levels: Levels, view: SiteSnapshot, shed: Shed) -> float:
     slow = ~shed.run & view.top_run & (view.allocations.pause_s > REPAY_S) & ~view.silent
     if not slow.any():
         return 0.0
-    left_w = excess(view.envelope.high(levels.at).level_w - shed.level_w())
+    left_w = excess(confirmed(view, levels.at).terms.level_w - shed.level_w())
     return view.inventory.total(left_w * slow, levels.limit.scope)
 
 

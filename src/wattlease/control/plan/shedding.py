@@ -5,13 +5,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, largest_sum, select
+from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, select
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.bound import FaultBudget, bound
+from wattlease.control.bounds.descent import Descent, Outset
+from wattlease.control.bounds.proposed import Proposed
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
 from wattlease.control.remembered import remembered
-from wattlease.control.servers.descent import Descent
-from wattlease.control.servers.envelope import Outlook
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
@@ -39,7 +41,7 @@ class Shed:
     @remembered
     def _settled_w(self, at: LeaseTime, scope: int, cap_w: Floats, run: Mask) -> float:
         view = self._snapshot
-        held_w = view.envelope.high(at).level_w
+        held_w = confirmed(view, at).terms.level_w
         level_w = select(view.silent, held_w, view.draws.level_w(cap_w, run))
         return view.inventory.total(level_w, scope) + view.offset_w(scope)
 
@@ -74,16 +76,17 @@ class Shed:
 
     def bridge(self, planner: Planner, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
+        if self.excess_w(levels) <= 0:
+            return
         snapshot = self._snapshot
         inside = snapshot.units.servers(snapshot.units.within(levels.limit.scope))
         inside |= snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
         pausable &= ~snapshot.units.servers(planner.unsliceable)
         spared = snapshot.units.servers(planner.spared)
-        descent = self._descent(levels)
-        paused_w = self._paused_w(descent)
-        least_w = snapshot.draws.level_w(snapshot.least_cap_w, snapshot.top_run)
-        capped_w = descent.capped_w(snapshot.top_w, np.maximum(snapshot.top_w - least_w, 0))
+        lowest = Outset.of(snapshot, snapshot.top_w, snapshot.least_cap_w)
+        descent = Descent(snapshot.inventory, lowest, *self._times_s(levels))
+        paused_w, capped_w = descent.paused_w, descent.capped_w
         for servers, lowest_w, lower in (
             (pausable & ~spared, paused_w, self._pause),
             (inside, capped_w, self.cap),
@@ -148,46 +151,24 @@ class Shed:
         self.stop(servers)
         np.copyto(self.cap_w, self._snapshot.inventory.min_cap_w, where=servers)
 
-    def _descent(self, levels: Levels) -> Descent:
+    def _times_s(self, levels: Levels) -> tuple[float, float]:
+        """How long the orders have to take effect, and how much of that they take to arrive."""
         snapshot, site = self._snapshot, self._snapshot.inventory.site
         pause_s = min(site.ratings.pause_settle_s, LONGEST_GRACE_S)
         left_s = max(levels.at - snapshot.now, LEAST_REACH_S + pause_s)
-        reach_s = min(site.timing.reach_s, left_s - pause_s)
-        return Descent(snapshot.inventory, snapshot.draws, left_s, reach_s)
-
-    def _paused_w(self, descent: Descent) -> Floats:
-        snapshot = self._snapshot
-        return descent.paused_w(
-            snapshot.allocations.pause_s, snapshot.loosest_cap_w, snapshot.inventory.min_cap_w
-        )
+        return left_s, min(site.timing.reach_s, left_s - pause_s)
 
     def _worst(self, levels: Levels) -> tuple[float, Floats]:
         """The scope's worst case, and each server's level if its order arrives."""
-        snapshot, scope, descent = self._snapshot, levels.limit.scope, self._descent(levels)
-        inventory, envelope = snapshot.inventory, snapshot.envelope
-        held_w, risks = envelope.high(snapshot.now + descent.left_s)
-        ordered = snapshot.responsive & inventory.within(scope)
-        if 0 < levels.limit.due - snapshot.now <= reread_s(inventory.site.timing, snapshot.ratings):
+        view, scope = self._snapshot, levels.limit.scope
+        among, (left_s, reach_s) = view.inventory.within(scope), self._times_s(levels)
+        if 0 < levels.limit.due - view.now <= reread_s(view.inventory.site.timing, view.ratings):
             # No order lowers the last reading of a job that has left, so others make up for it.
-            ordered &= snapshot.has_job
-        drop_w = np.maximum(
-            snapshot.top_w - snapshot.draws.level_w(self.cap_w, snapshot.top_run), 0
-        )
-        drop_w *= ordered & (held_w >= snapshot.top_w)
-        capped_w = descent.capped_w(held_w, drop_w)
-        paused_w = self._paused_w(descent)
-        paused = ordered & ~self.run & ~snapshot.draws.blind & (paused_w < capped_w)
-        reached_w = np.where(paused, paused_w, capped_w)
-        lost_w = (descent.cut_w(held_w, envelope.leaseless_w) - reached_w) * ordered
-        may_fall_silent = inventory.silent_budget - int(snapshot.silent.sum())
-        risks = risks.among(~(paused & ~snapshot.draws.sliced))
-        risks = risks.beside(descent.ordered_risks(drop_w * ~paused))
-        cover_w = largest_sum(lost_w, may_fall_silent)
-        total_w = envelope.total_w(Outlook(reached_w, risks), scope) + cover_w
-        if (unconfirmed := paused & snapshot.top_run & snapshot.draws.sliced).any():
-            # Those that fall silent might all have been between slices together.
-            lost_w += (reached_w - snapshot.draws.trough_w(self.cap_w)) * unconfirmed
-            ripple_w = snapshot.ripple_under_w(self.run, scope).max()
-            ripple_w += largest_sum(lost_w, may_fall_silent) - cover_w
-            total_w += max(ripple_w - levels.ripple_w - (levels.top_w - levels.ceiling_w), 0.0)
-        return total_w, reached_w
+            among = among & view.has_job
+        orders = Proposed(self.cap_w, self.run, reach_s, among)
+        bounds = bound(view, orders, view.now + left_s, FaultBudget.UNSPENT)
+        its, unabsorbed_w = bounds[scope], 0.0
+        if bounds.terms.begins_slices:
+            # The ceiling has room for the present ripple, and a larger one may use the slack.
+            unabsorbed_w = its.ripple_w - levels.ripple_w - (levels.top_w - levels.ceiling_w)
+        return its.mean_w + max(unabsorbed_w, 0.0), bounds.terms.level_w

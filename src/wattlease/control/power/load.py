@@ -8,7 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.groups import Groups
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.traits import Traits, traits_of

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
+from wattlease.control.bounds.cover import stepwise_cover_w
 from wattlease.control.power.load import Load
 from wattlease.control.power.ripple_cover import RippleCover
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -69,7 +70,7 @@ class Parking:
     ) -> None:
         """`other_w` is the floor with nothing parked, less its cover for cuts and for ripple."""
         inventory, units, heads = snapshot.inventory, load.units, load.units.heads
-        self._gangs, self._silent, self._budget = units, snapshot.silent, inventory.silent_budget
+        self._units, self._silent, self._budget = units, snapshot.silent, inventory.silent_budget
         sleepable = load.sleepable & inside
         freed_w = np.maximum(reached_w - inventory.off_w, 0) * sleepable
         emptied_w = freed_w * ~load.busy
@@ -147,29 +148,26 @@ class Parking:
 
     def _with_spoiled_w(self) -> Floats:
         lost_w = self._parked_lost_w.astype(np.float64)
-        lost_w[self._gangs.heads] += self._spoiled_w
+        lost_w[self._units.heads] += self._spoiled_w
         return lost_w
 
     def _added_cover_w(self, threshold_w: float) -> Floats:
         before_w, after_w = (
             np.maximum(lost_w - threshold_w, 0) for lost_w in (self._lost_w, self._with_spoiled_w())
         )
-        return self._gangs.sum(after_w - before_w)
+        return self._units.sum(after_w - before_w)
 
     def _cover_w(self, rows: Ints, able: Mask, usual_w: float) -> Floats:
-        """What the worst silent servers cost. Those silent now may swap places with any others.
-
-        For any threshold t, the m largest losses add up to at most m t plus every loss's excess
-        over t. That adds up job by job, so one pass gives the cover for every number of jobs.
-        """
-        units, silent = self._gangs, self._silent
+        """What the worst silent servers cost. Those silent now may swap places with any others."""
+        units, silent = self._units, self._silent
         all_parked_w = np.where(units.servers(able), self._with_spoiled_w(), self._lost_w)
-        bounds_w = [
-            self._budget * threshold_w
-            + float(np.maximum(self._lost_w - threshold_w, 0).sum(dtype=float))
-            + _totals(self._added_cover_w(threshold_w)[rows])
-            for threshold_w in {usual_w, *map(self._threshold_w, (self._lost_w, all_parked_w))}
-        ]
+
+        def excess_over_w(threshold_w: float) -> Floats:
+            unparked_w = float(np.maximum(self._lost_w - threshold_w, 0).sum(dtype=float))
+            return unparked_w + _totals(self._added_cover_w(threshold_w)[rows])
+
+        thresholds_w = {usual_w, *map(self._threshold_w, (self._lost_w, all_parked_w))}
+        worst_w = stepwise_cover_w(excess_over_w, self._budget, thresholds_w)
         known_w = float(self._lost_w[silent].sum(dtype=float))
         blocked_w = self._gain_w * (units.tally(silent) > 0)
-        return np.maximum(np.min(bounds_w, axis=0), known_w + _totals(blocked_w[rows]))
+        return np.maximum(worst_w, known_w + _totals(blocked_w[rows]))

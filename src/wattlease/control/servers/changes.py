@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.standing import Standing
 from wattlease.model import leases
@@ -40,7 +40,8 @@ class Changes:
         """Its last change may have been a stop, and not a new cap on a job that was stopped."""
         self._last_w: Floats = np.zeros(count, np.float32)
         self._overcount_j = np.zeros(inventory.halls)
-        self._error_w = np.zeros(count, np.float32)
+        self.error_w = np.zeros(count, np.float32)
+        """What its meter shows beyond its level."""
         self._error_samples = np.zeros(count, np.float32)
         self._sampled_at = np.full(count, LONG_AGO)
         self.at = np.full(count, LONG_AGO)
@@ -212,10 +213,10 @@ class Changes:
         samples = np.minimum(self._error_samples[servers] + 1, ERROR_SAMPLES)
         # The next reading replaces one that may be from before a stop, and is not averaged with it.
         self._error_samples[servers] = samples * self._shows_what_lasts(servers)
-        self._error_w[servers] += (seen_w - self._error_w[servers]) / samples
+        self.error_w[servers] += (seen_w - self.error_w[servers]) / samples
         # Its level is unknown until its cap is seen to work, so there is no error to learn.
         if capless.any():
-            self._error_w[capless] = self._error_samples[capless] = 0
+            self.error_w[capless] = self._error_samples[capless] = 0
 
     def _shows_what_lasts(self, servers: Ints | slice) -> Mask:
         """False if its job has only just stopped, so that a slow meter's last reading may show it.
@@ -227,17 +228,21 @@ class Changes:
         stopped = ~self._running[servers] & ~self.trimmed[servers]
         return ~stopped | (self._sampled_at[servers] > self.at[servers] + shown_s)
 
+    @property
+    def at_rest(self) -> Mask:
+        """It runs nothing, so no order will change its error."""
+        return ~self._running & self._shows_what_lasts(slice(None))
+
     def errors_w(self, standing: Standing, stray: Mask) -> tuple[Floats, Floats]:
         """By hall: what meters show beyond the levels, and the part of it on stopped servers.
 
         Jobs that draw less than usual can take it back at any time, so a shortfall counts as none.
         """
-        by_hall, error_w = self._inventory.by_hall, self._error_w * standing.responsive
+        by_hall, error_w = self._inventory.by_hall, self.error_w * standing.responsive
         all_w = by_hall(error_w)
         if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
             all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        at_rest = ~standing.running & self._shows_what_lasts(slice(None))
-        return np.maximum(all_w, 0), by_hall(error_w * at_rest)
+        return np.maximum(all_w, 0), by_hall(error_w * self.at_rest)
 
     def likely_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
         """Readings are a second old, so these servers, which are changing, go by the model."""
@@ -326,7 +331,7 @@ class Changes:
         started = running & ~ran[at] & ~first
         self._started_at[at[started]] = heard[started]
         self._note_ended(standing, at, level_w)
-        self._error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
+        self.error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
 
     def _level_before_w(

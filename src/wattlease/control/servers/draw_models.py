@@ -11,7 +11,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, select
 from wattlease.control.frozen import freeze
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
 from wattlease.control.servers.standing import Standing

@@ -12,8 +12,8 @@ from wattlease.control.arrays import NEVER, Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
-from wattlease.control.servers.descent import Draws
 from wattlease.control.servers.draw_models import DrawModels, ServerConditions, learn_wants
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations

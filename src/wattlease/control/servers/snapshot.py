@@ -10,9 +10,8 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.frozen import derived
-from wattlease.control.servers.descent import Draws
+from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
@@ -172,10 +171,6 @@ class SiteSnapshot:
     def offset_w(self, scope: int) -> float:
         return self.envelope.offset_w(scope)
 
-    def held(self, at: LeaseTime, scope: int) -> tuple[Floats, float]:
-        level_w, risks = self.envelope.high(at)
-        return level_w, risks.margin_w(self.inventory.within(scope))
-
     @derived
     def pulses(self) -> Pulses:
         """By job: its slices once its orders have landed, under the caps now in force."""
@@ -240,10 +235,6 @@ class SiteSnapshot:
     def _ripples_w(self) -> dict[int, float]:
         return {}
 
-    def bound_w(self, at: LeaseTime, scope: int) -> float:
-        """The most that a scope draws then, by acknowledged orders alone."""
-        return self.envelope.total_w(self.envelope.high(at), scope)
-
     @derived
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
@@ -303,9 +294,3 @@ class SiteSnapshot:
         return spec.servers * float(
             min(busy_w, inventory.peak_w[server]) - inventory.idle_w[server]
         )
-
-    def swing_margin_w(self, swings_w: Floats, scope: int) -> float:
-        return swing_margin_w(swings_w * self.units.share_within(scope))
-
-    def meter_margin_w(self, level_w: Floats, scope: int) -> float:
-        return meter_margin_w(self.ratings, level_w * self.inventory.within(scope))

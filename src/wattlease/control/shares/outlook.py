@@ -4,9 +4,10 @@ from itertools import cycle
 from zlib import crc32
 
 import msgspec
-import numpy as np
 
-from wattlease.control.bounds.allowances import Risks
+from wattlease.control.arrays import NEVER
+from wattlease.control.bounds.bound import FaultBudget, bound
+from wattlease.control.bounds.leaderless import NoLeases
 from wattlease.control.leader import Leader
 from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.plan.planner import Planner
@@ -141,14 +142,4 @@ class Outlooks:
 
 def _safe_w(view: SiteSnapshot) -> float:
     """With every lease lapsed. Any server may have been given a job before that happens."""
-    inventory, ratings = view.inventory, view.ratings
-    uncapped = view.draws.capless | view.allocations.full_speed | inventory.shadow
-    capped_w = np.where(uncapped, inventory.peak_w, inventory.safe_cap_w)
-    # An agent that caps itself has the time for one retry.
-    failing = Risks.of(
-        inventory.peak_w - capped_w, ratings.cap_stuck_share + ratings.cap_fail_rate**2
-    )
-    saved_w = inventory.total(inventory.peak_w - capped_w, WHOLE_SITE)
-    return most_w(view, WHOLE_SITE) - max(
-        saved_w - failing.promised_margin_w(inventory.within(WHOLE_SITE)), 0.0
-    )
+    return bound(view, NoLeases(), NEVER, FaultBudget.WHOLE)[WHOLE_SITE].mean_w

@@ -1,4 +1,4 @@
-"""Holds the leader's envelope to the plant's true power, for each server and scope.
+"""Holds the leader's bounds to the plant's true power, for each server and scope.
 
 Every step of the plant is checked against `high`, as the leader had it just before and just after.
 The bounds from readings are checked against the last few seconds, which is what they speak of.
@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.servers.inventory import WHOLE_SITE
-from wattlease.control.servers.narrowing import Bounds, Narrowed
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
@@ -28,6 +28,11 @@ NEWS_STEPS = 13
 """A report can take 0.6 s to reach the leader, through a second relay."""
 
 
+class _Interval(NamedTuple):
+    low_w: Floats
+    high_w: Floats
+
+
 class _Look(NamedTuple):
     term: int
     step: int
@@ -35,8 +40,8 @@ class _Look(NamedTuple):
     """By server: the most at any instant, with the whole risk of each cap that has failed."""
     totals_w: Floats
     """By hall, and then for the site."""
-    seen: Bounds
-    seen_totals: Bounds
+    seen: _Interval
+    seen_totals: _Interval
 
 
 class EnvelopeOracle:
@@ -90,29 +95,21 @@ class EnvelopeOracle:
 
     def _ahead(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
         inventory, draws, envelope = snapshot.inventory, snapshot.draws, snapshot.envelope
-        outlook = envelope.high(snapshot.now)
+        bounds = confirmed(snapshot, snapshot.now)
+        terms = bounds.terms
         # Only a controller turns on a server that it keeps off. A verdict does not assume that.
         excused_w = unknown_w + inventory.idle_w * envelope.standing.kept_off
-        excused_w += envelope.late_w
-        working = outlook.level_w > draws.rest_w + 1
+        late_w = terms.outlook.late_w
+        working = terms.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
-        high_w = outlook.level_w + swing_w + excused_w
-        risks = outlook.risks.among(self._failing())
-        high_w[risks.servers] += risks.extra_w - risks.expected_w
-        high_w = np.where(draws.sliced, np.maximum(high_w, draws.high_w + excused_w), high_w)
-        totals_w = inventory.by_scope(excused_w + outlook.level_w * self._bias)
-        lent_w = np.maximum(-envelope.error_w, 0)
-        lent_w = np.append(lent_w, lent_w.sum())
+        high_w = terms.level_w + swing_w + excused_w + late_w
+        high_w += terms.risk.beyond_w.values * self._failing()
+        high_w = np.where(
+            draws.sliced, np.maximum(high_w, draws.high_w + excused_w + late_w), high_w
+        )
+        totals_w = inventory.by_scope(excused_w + terms.level_w * self._bias)
         for scope in (*range(inventory.halls), WHOLE_SITE):
-            totals_w[scope] += (
-                envelope.total_w(outlook, scope)
-                - envelope.overhead_w * (scope == WHOLE_SITE)
-                # What jobs are not drawing is lent out, since the slack over a target covers it.
-                + lent_w[scope]
-                + swing_margin_w(snapshot.units.sum_within(swing_w, scope))
-                + meter_margin_w(snapshot.ratings, outlook.level_w * inventory.within(scope))
-                + snapshot.ripple_now_w(scope)
-            )
+            totals_w[scope] += bounds[scope].high_w - envelope.overhead_w * (scope == WHOLE_SITE)
         return high_w, totals_w
 
     def _unreported_w(self, snapshot: SiteSnapshot) -> Floats:
@@ -145,12 +142,11 @@ class EnvelopeOracle:
         totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
         self._hold("a scope's high", totals_w, np.maximum(before.totals_w, after.totals_w))
 
-    def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Bounds, Bounds]:
+    def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
-        narrowed, risks = Narrowed(snapshot), envelope.high(snapshot.now).risks
-        risks = risks.among(self._failing())
-        (low_w, high_w), slicing = narrowed.servers, draws.sliced & ~snapshot.running
+        read, risk = ReadTerms(snapshot, ()), confirmed(snapshot, snapshot.now).terms.risk
+        low_w, high_w, slicing = read.low_w(), read.level_w, draws.sliced & ~snapshot.running
         noise_w = self._error * np.where(slicing, draws.high_w, high_w)
         # A new leader has the last one's word for a switch, until it has had time to read it.
         unread = envelope.server_table.switches.off_at < envelope.server_table.since
@@ -158,12 +154,12 @@ class EnvelopeOracle:
         # One reading of a sliced server says little of its mean: only the sum of many does.
         high_w = np.where(slicing, draws.high_w, high_w) + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2
-        high_w[risks.servers] += risks.extra_w
-        totals = narrowed.totals([*range(snapshot.inventory.halls), WHOLE_SITE])
+        high_w += risk.extra_w * self._failing()
+        totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
         sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
         return (
-            Bounds((low_w - noise_w) * ~slicing, high_w),
-            Bounds(totals.low_w - sum_w, totals.high_w + sum_w + by_scope(unknown_w)),
+            _Interval((low_w - noise_w) * ~slicing, high_w),
+            _Interval(totals.low_w - sum_w, totals.high_w + sum_w + by_scope(unknown_w)),
         )
 
     def _check_seen(self, look: _Look) -> None:

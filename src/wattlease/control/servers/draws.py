@@ -1,4 +1,4 @@
-"""How power falls after an order, or without one. Promising and shedding both rest on this."""
+"""What each server draws under a given cap, with its job running, paused or gone."""
 
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -6,25 +6,13 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, between, pick, select
-from wattlease.control.bounds.allowances import Risks
 from wattlease.control.frozen import derived
 from wattlease.control.groups import Groups
 from wattlease.control.remembered import remembered
-from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.ripple import Pulses, clipped_slice
 from wattlease.control.servers.stops import StopCurve
-from wattlease.model.draws import cap_left, failed_cap_chance, level_under_cap_w, stop_left
+from wattlease.model.draws import level_under_cap_w
 from wattlease.model.slices import PERIOD_S
-from wattlease.model.timing import Ratings
-
-UNTIMED_CAP_S = 8.5
-"""A cap whose type has not been timed counts only with this much time left, which a deadline of
-10 s has even after a failover."""
-
-
-def _expected_left(ratings: Ratings, elapsed_s: float) -> float:
-    left, failed = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
-    return float(left + (1 - left) * failed)
 
 
 class _Residue(NamedTuple):
@@ -177,56 +165,3 @@ class Draws:
             residue.span_w, cap_w - base_w, residue.run_s, self.settle_s
         )
         return base_w, height_w, length_s, edge_s
-
-
-@dataclass
-class Descent:
-    """Where servers are `left_s` after they are given orders, which take `reach_s` to arrive."""
-
-    inventory: Inventory
-    draws: Draws
-    left_s: float
-    reach_s: float
-
-    def capped_w(self, from_w: Floats, drop_w: Floats) -> Floats:
-        """If a cap arrives that takes `drop_w` off in the end."""
-        left = _expected_left(self.inventory.ratings, self.left_s - self.reach_s)
-        return from_w - self._counted(drop_w) * np.float32(1 - left)
-
-    def paused_w(self, pause_s: Floats, from_cap_w: Floats, to_cap_w: Floats) -> Floats:
-        """If an order to pause arrives, which the job obeys within `pause_s`.
-
-        The stop is quick, but what it leaves falls only as fast as the cap that comes with it.
-        """
-        draws = self.draws
-        from_w = draws.stopped_w(from_cap_w)
-        stopped_w = self.capped_w(from_w, np.maximum(from_w - draws.stopped_w(to_cap_w), 0))
-        elapsed_s = self.left_s - self.reach_s - pause_s - draws.stop.lag_s
-        return stopped_w + (draws.high_w - stopped_w) * stop_left(self.inventory.ratings, elapsed_s)
-
-    def cut_w(self, from_w: Floats, leaseless_w: Floats) -> Floats:
-        """If nothing arrives, so that it only lapses."""
-        left = _expected_left(self.inventory.ratings, self._unleased_s)
-        return from_w - self._counted(np.maximum(from_w - leaseless_w, 0)) * np.float32(1 - left)
-
-    def ordered_risks(self, drop_w: Floats) -> Risks:
-        """Of caps that are ordered now, and take `drop_w` off in the end."""
-        return self._risks(drop_w, self.left_s - self.reach_s)
-
-    def lapsing_risks(self, drop_w: Floats) -> Risks:
-        """Of the caps that servers set as their leases end."""
-        return self._risks(drop_w, self._unleased_s)
-
-    def _risks(self, drop_w: Floats, elapsed_s: float) -> Risks:
-        ratings = self.inventory.ratings
-        left, failed = cap_left(ratings, elapsed_s), failed_cap_chance(ratings, elapsed_s)
-        return Risks.of(self._counted(drop_w) * np.float32(1 - left), float(failed))
-
-    def _counted(self, drop_w: Floats) -> Floats:
-        untimed = self.inventory.untimed
-        return drop_w * ~untimed if self.left_s < UNTIMED_CAP_S and untimed.any() else drop_w
-
-    @property
-    def _unleased_s(self) -> float:
-        timing = self.inventory.site.timing
-        return self.left_s - timing.lease_s - timing.guard_s

@@ -1,0 +1,53 @@
+"""The orders that servers have acknowledged. A bound under them needs nothing more to go right."""
+
+from weakref import WeakKeyDictionary
+
+from wattlease.control.arrays import Floats
+from wattlease.control.bounds.bound import SiteBounds, bound
+from wattlease.control.bounds.failed_caps import one_common_failure_w
+from wattlease.control.bounds.outlook import Outlook
+from wattlease.control.bounds.terms import ServerTerms
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+
+class AcknowledgedTerms(ServerTerms):
+    def __init__(self, view: SiteSnapshot, outlook: Outlook, at: LeaseTime) -> None:
+        self.view, self.outlook, self._is_now = view, outlook, at <= view.now
+        self.level_w, self.risk = outlook.at(at)
+        self.risks = (self.risk,)
+
+    def swing_w(self) -> Floats:
+        """As it is now. With no further order it can only narrow."""
+        return self.outlook.swing_w
+
+    def late_w(self) -> Floats | None:
+        return self.outlook.late_w if self._is_now else None
+
+    def ripple_w(self, scope: int) -> float:
+        return self.view.ripple_now_w(scope) if self._is_now else self.view.ripple_w(scope)
+
+    def sudden_failure_w(self, scope: int) -> float | None:
+        if not self._is_now:
+            return None
+        in_slice_w = (self.view.draws.high_w - self.view.top_cap_w) * self.view.draws.sliced
+        return one_common_failure_w(self.risk, scope, in_slice_w)
+
+
+class _Acknowledged:
+    def __init__(self) -> None:
+        self._outlooks: WeakKeyDictionary[SiteSnapshot, Outlook] = WeakKeyDictionary()
+        """A round asks about one view many times."""
+
+    def terms(self, view: SiteSnapshot, at: LeaseTime) -> AcknowledgedTerms:
+        if (outlook := self._outlooks.get(view)) is None:
+            outlook = self._outlooks[view] = Outlook(view.envelope)
+        return AcknowledgedTerms(view, outlook, at)
+
+
+ACKNOWLEDGED = _Acknowledged()
+
+
+def confirmed(view: SiteSnapshot, at: LeaseTime) -> SiteBounds[AcknowledgedTerms]:
+    """Short for the commonest call."""
+    return bound(view, ACKNOWLEDGED, at)

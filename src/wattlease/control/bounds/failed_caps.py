@@ -1,0 +1,89 @@
+"""Cover for more caps failing than their rated share.
+
+A server's level already includes the mean cost of a failure. On a large site that is nearly the
+whole of it. On a small one a single stuck cap is far more than the mean, so a sum needs this too.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import exp
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Mask
+from wattlease.control.bounds.allowances import chance_cover_w
+from wattlease.control.bounds.sums import ScopeSums
+from wattlease.control.frozen import derived
+from wattlease.control.scopes import Scopes
+
+COMMON = 0.01
+"""A failure this likely is no rarity, though four deviations of it alone come to less than it."""
+RARE = 1e-3
+"""Cover in whole servers is for any number of failed caps that is likelier than this."""
+MANY = 10.0
+"""With this many failures expected, the deviations cover that by themselves."""
+
+
+@dataclass(frozen=True, eq=False)
+class CapRisk:
+    """By server: what it would add if a cap failed, and how likely that is."""
+
+    scopes: Scopes
+    extra_w: Floats
+    chance: Floats | float
+
+    def among(self, servers: Mask) -> "CapRisk":
+        return CapRisk(self.scopes, self.extra_w * servers, self.chance)
+
+    @derived
+    def expected_w(self) -> Floats:
+        return self.extra_w * self.chance
+
+    @derived
+    def beyond_w(self) -> ScopeSums:
+        """What a failure adds beyond the expected part, which the server's level has."""
+        return ScopeSums(self.scopes, (self.extra_w - self.expected_w) * (self.chance > 0))
+
+    @derived
+    def variance(self) -> ScopeSums:
+        return ScopeSums(self.scopes, self.beyond_w.values * self.expected_w)
+
+    @derived
+    def weighted_w(self) -> ScopeSums:
+        """Divided by the variance, this is the size of a typical failure."""
+        return ScopeSums(self.scopes, self.variance.values * self.beyond_w.values)
+
+
+def deviations_w(risks: Sequence[CapRisk], scope: int) -> float:
+    """Four standard deviations of the failures' sum."""
+    plain_w = sum(risk.beyond_w[scope] for risk in risks)
+    return float(chance_cover_w(plain_w, sum(risk.variance[scope] for risk in risks)))
+
+
+def whole_failures_w(risks: Sequence[CapRisk], scope: int) -> float:
+    """The most failures of a typical size that are not rare."""
+    if not (variance := sum(risk.variance[scope] for risk in risks)):
+        return 0.0
+    one_w = sum(risk.weighted_w[scope] for risk in risks) / variance
+    plain_w = sum(risk.beyond_w[scope] for risk in risks)
+    return min(_most_failures(variance / one_w**2) * one_w, plain_w)
+
+
+def one_common_failure_w(risk: CapRisk, scope: int, in_slice_w: Floats) -> float:
+    """The most that one cap adds which commonly fails. In a slice it adds `in_slice_w`."""
+    common = np.flatnonzero(
+        (risk.chance >= COMMON) & (risk.extra_w > 0) & risk.scopes.within(scope)
+    )
+    most_w = np.maximum(risk.extra_w[common], in_slice_w[common])
+    return float((most_w - risk.expected_w[common]).max(initial=0))
+
+
+def _most_failures(mean: float) -> int:
+    """The count that a Poisson variable only rarely passes."""
+    count, chance = 0, exp(-mean)
+    more = 1 - chance
+    while more > RARE and mean < MANY:
+        count += 1
+        chance *= mean / count
+        more -= chance
+    return count

@@ -1,0 +1,132 @@
+"""The bounds at the moment of a view, as fresh readings narrow them. Verdicts rest on these."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.bounds.acknowledged import ACKNOWLEDGED, confirmed
+from wattlease.control.bounds.allowances import meter_deviation
+from wattlease.control.bounds.bound import bound
+from wattlease.control.bounds.terms import ServerTerms
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+FRESH_RENEWALS = 1.5
+"""A renewal, and its retry through the other relay."""
+LEAST_READ = 0.5
+"""With fresh readings from less than this share of its servers, a scope is not measured."""
+
+
+class Witnessed(NamedTuple):
+    """The servers' power: one element for each hall, and then one for the site."""
+
+    low_w: Floats
+    likely_w: Floats
+    high_w: Floats
+
+
+def witnessed(view: SiteSnapshot, limited: Collection[int]) -> Witnessed:
+    """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple."""
+    read, ordered = bound(view, AsRead(limited), view.now), confirmed(view, view.now)
+    rows = []
+    for scope in (*range(view.inventory.halls), WHOLE_SITE):
+        its = read[scope]
+        high_w = its.high_w
+        if scope in limited:
+            # What the orders allow stands, unless the readings show more than their noise explains.
+            ordered_w = ordered[scope].high_w - view.overhead_w * (scope == WHOLE_SITE)
+            shown_w = its.levels_w + max(its.ripple_w - its.meters_w, 0.0)
+            high_w = max(min(high_w, ordered_w), shown_w)
+        rows.append((its.low_w, its.likely_w, high_w))
+    return Witnessed(*np.array(rows).T)
+
+
+def unmeasured_scopes(view: SiteSnapshot) -> Mask:
+    """By scope: too few of its servers have just been read, or are known to be off or booting."""
+    inventory, envelope = view.inventory, view.envelope
+    known = _fresh(view) | view.off | view.allocations.asleep
+    too_few = inventory.by_scope(known) < LEAST_READ * inventory.sizes
+    if not envelope.server_table.switches.any_read and envelope.dark.any():
+        # One that the last leader kept off may have booted during the failover.
+        too_few |= inventory.by_scope(envelope.dark) > 0
+    return too_few
+
+
+class AsRead(NamedTuple):
+    """The acknowledged orders, but that a steady server counts at its fresh reading."""
+
+    limited: Collection[int]
+
+    def terms(self, view: SiteSnapshot, at: LeaseTime) -> "ReadTerms":
+        if at != view.now:
+            raise ValueError("readings bound only the moment of their view")
+        return ReadTerms(view, self.limited)
+
+
+class ReadTerms(ServerTerms):
+    def __init__(self, view: SiteSnapshot, limited: Collection[int]) -> None:
+        envelope = view.envelope
+        self.view, self._limited, self._fresh = view, limited, _fresh(view)
+        self._acknowledged = ACKNOWLEDGED.terms(view, view.now)
+        self._read = envelope.metered & self._fresh
+        self._read &= ~envelope.standing.rising & ~envelope.changes.frozen
+        self._low_w, self.level_w = envelope.mean_w.copy(), envelope.mean_w.copy()
+        if len(unread := np.flatnonzero(~self._read)):
+            self._low_w[unread], self.level_w[unread] = self._unread_w(unread)
+            self.risks = (self._acknowledged.risk.among(~self._read),)
+
+    def low_w(self) -> Floats:
+        return self._low_w
+
+    def likely_w(self) -> Floats:
+        return self.view.estimate_w
+
+    def swing_w(self) -> Floats:
+        """A reading shows its job's swing."""
+        return self._acknowledged.swing_w() * ~self._read
+
+    def meter_variances(self) -> tuple[Floats, Floats]:
+        """One reading can prove a miss, but `kept` takes many, whose noise averages out."""
+        envelope, ratings = self.view.envelope, self.view.ratings
+        squares = (envelope.mean_w * self._read) ** 2
+        misplaced: Floats | float = 0.0
+        if (slicing := self._read & ~envelope.top_run & envelope.draws.sliced).any():
+            # A wrong idea of where a reading lies in its pattern is noise that shows its own size.
+            misplaced = ((envelope.mean_w - envelope.top_w) * slicing) ** 2
+        one, many = meter_deviation(ratings, 1), meter_deviation(ratings)
+        return squares * one**2 + misplaced, squares * many**2 + misplaced
+
+    def offset_w(self, scope: int) -> float:
+        """Readings include their own errors, and the site meter is a witness of its own."""
+        return 0.0
+
+    def ripple_w(self, scope: int) -> float:
+        return self._acknowledged.ripple_w(scope) if scope in self._limited else 0.0
+
+    def _unread_w(self, servers: Ints) -> tuple[Floats, Floats]:
+        """The least and the most that these can draw."""
+        view, envelope, inventory = self.view, self.view.envelope, self.view.inventory
+        standing, draw_w = envelope.standing, envelope.server_table.readings["draw_w"][servers]
+        idle_w, off_w = inventory.idle_w[servers], inventory.off_w[servers]
+        heard = self._fresh[servers] & ~envelope.draws.blind[servers]
+        runs = heard & standing.running[servers]
+        most_w = self._acknowledged.level_w[servers]
+        if (late_w := self._acknowledged.late_w()) is not None:
+            most_w += late_w[servers]
+        most_w = np.where(envelope.dark[servers], off_w, np.maximum(most_w, idle_w))
+        # A job that is let up may want more than it is thought to.
+        unshed = runs & (envelope.changes.was_w[servers] <= envelope.top_w[servers])
+        most_w = np.maximum(most_w, draw_w * unshed)
+        lit = heard | envelope.server_table.switches.lately_on(servers, view.now)
+        rest_w = np.where(lit, idle_w, off_w)
+        least_w = np.where(runs, np.minimum(draw_w, standing.cap_w[servers]), rest_w)
+        return np.minimum(least_w, most_w), most_w
+
+
+def _fresh(view: SiteSnapshot) -> Mask:
+    timing = view.inventory.site.timing
+    age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
+    return view.responsive & (view.envelope.standing.heard > view.now - age_s)
