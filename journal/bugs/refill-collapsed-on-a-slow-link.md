@@ -14,3 +14,6 @@
 
 **Tried.** The first version backed off for small answers too, which slows the common restart for nothing. With that timing the stored plan 47104435
 passed the ramp limit by 1% for a second. The log has no part in the ramp, so that is a fault of the ramp which other timings can meet. It was not traced.
+
+**Looked for again.** The plan passed in 24 runs of 24, with its faults moved by up to 0.5 s and lengthened by up to 3 s, and half of them on other seeds. So that case is still not reproduced.
+Its like case, 7200158, was built directly and is real: a cut-off server with a stuck cap slices its job beside the leader's resumes. Over eleven ramp limits from 7 to 23 kW a second, four were passed, by up to 12%.

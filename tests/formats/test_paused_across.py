@@ -90,9 +90,11 @@ def test_0_4_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_
     assert server.runs(runner)
 
 
-def test_a_job_hears_orders_after_going_back_and_a_second_upgrade(yard, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("marked", [True, False], ids=["marked", "as begun by 0.2.0"])
+def test_a_job_hears_orders_after_going_back_and_a_second_upgrade(yard, tmp_path, marked):  # noqa: F811
     server = Server(yard, tmp_path, "freeze")
-    server.old("runner.launch(start); runner.scan()")
+    unmarked = "from wattlease.runner import marks; marks.mark = lambda *_: None; "
+    server.old(unmarked * (not marked) + "runner.launch(start); runner.scan()")
     (runner := server.new()).follow_format(5)
     eventually(lambda: scan(runner) and (yard.folder / "a/ranks/1-1/orders.json").is_symlink())
     server.old("runner.save(1, False); runner.release()")
