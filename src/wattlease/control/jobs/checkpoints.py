@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting, select
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.outbox import Outbox
@@ -227,7 +227,7 @@ class Checkpoints:
         overdue_s = self.clock.seconds(now) - allocations.checkpoint_due
         requested = self._requested_token == allocations.token
         # Under a limit, beside a tight reserve, or during restores, it waits one more period.
-        wanted = requested | (overdue_s > np.where(limited, allocations.checkpoint_every_s, 0))
+        wanted = requested | (overdue_s > select(limited, allocations.checkpoint_every_s, 0.0))
         # A rehearsal does not, since a program that fails it loses all that it has not saved.
         rehearsing = allocations.unrehearsed & (overdue_s > 0)
         wanted |= rehearsing
@@ -379,9 +379,11 @@ class Checkpoints:
             self._unreleased | (snapshot.phase == Phase.HELD.value) | (saving & allocations.leaving)
         )
         waiting = (held | saving) & idle & snapshot.responsive
-        held = units.servers(units.tally(held & waiting) > 0)
+        if (held := held & waiting).any():
+            held = units.servers(units.tally(held) > 0)
         held &= ~self.ramp.claim_returns(held, snapshot)
-        servers = np.flatnonzero(waiting & ~held & (self._released_at < now - ASK_AGAIN_S))
+        servers = np.flatnonzero(waiting & ~held)
+        servers = servers[self._released_at[servers] < now - ASK_AGAIN_S]
         self._released_at[servers] = now
         for server in servers.tolist():
             if (job := allocations.job_on(server)) and job.number not in self.decisions:

@@ -204,7 +204,8 @@ class InstanceReconciler:
                 self._break(job, f"its rank on {self.inventory.names[servers[0]]} has ended")
 
     def _due(self, servers: Mask, now: LeaseTime) -> Ints:
-        return np.flatnonzero(servers & (self._asked_at < now - ASK_AGAIN_S))
+        at = np.flatnonzero(servers)
+        return at[self._asked_at[at] < now - ASK_AGAIN_S]
 
     def _stop_strays(self, snapshot: SiteSnapshot) -> None:
         token = self.server_table.readings["token"]

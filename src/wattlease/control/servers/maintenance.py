@@ -80,6 +80,8 @@ class Maintainer:
                 del self._presumed[server]
 
     def _tell(self, untold: Mask, left_s: float, snapshot: SiteSnapshot) -> None:
+        if not untold.any():
+            return
         due = untold & snapshot.responsive & (self._asked_at < snapshot.now - ASK_AGAIN_S)
         servers = np.flatnonzero(due)[:MOST_A_ROUND]
         self._asked_at[servers] = snapshot.now

@@ -5,7 +5,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
 from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.readings import ServerReadings
+from wattlease.control.servers.readings import READING, ServerReadings
 from wattlease.control.servers.shifts import Shifts
 from wattlease.control.servers.switches import SwitchStates
 from wattlease.model import leases
@@ -62,7 +62,7 @@ class ServerTable:
         An agent's own date is believed only for an order that it owes an answer to, and only if it
         has neither restarted nor lapsed meanwhile. Otherwise a change counts from when it is heard.
         """
-        rows = np.frombuffer(packed, leases.READING_FIELDS)
+        rows = np.frombuffer(packed, READING)
         servers, at = rows["server"].astype(np.intp), rows["heard"] + offset_s
         owed_since, timing = self.owed_since[servers], self._timing
         if len(changed_by) == at.nbytes and (owed_since < at).any():
