@@ -135,3 +135,24 @@ def test_a_site_that_is_forced_out_counts_at_its_peak(fleet):
     first_mw, none, _ = fleet.limits_mw()
     assert none is None and first_mw < LOAD_MW - 0.02
     fleet.assert_kept()
+
+
+def set_calendars(fleet, ahead_s):
+    for controller in fleet.sites[0].controllers:
+        controller.calendar_ahead_s = ahead_s
+    fleet.wait(5)
+
+
+@pytest.mark.parametrize("ahead_s", [-0.4, 0.4])
+def test_a_hold_is_widened_by_the_difference_between_calendars(fleet, ahead_s):
+    set_calendars(fleet, ahead_s)
+    answer, ahead = fleet.accepted(drop_mw=0.06), timedelta(seconds=ahead_s)
+    [held] = fleet.holds(0)
+    assert held.due - ahead <= answer.due and answer.end <= held.end - ahead
+
+
+def test_a_site_whose_clock_is_far_off_takes_no_share(fleet):
+    set_calendars(fleet, 2.0)
+    fleet.accepted(drop_mw=0.03)
+    assert fleet.limits_mw()[0] is None
+    assert "clock" in fleet.ask(api.GetStatus()).sites[0].fault

@@ -29,12 +29,12 @@ def command(
 
     from wattlease.adapters.openadr import adapter, exchange, settings
     from wattlease.client.asynchronous import AsyncClient
-    from wattlease.config import sitefile
+    from wattlease.config import fleet_file, sitefile
     from wattlease.system.logs import Log
     from wattlease.system.service import run_service, start_task
 
     try:
-        site = sitefile.load(site_file, {"openadr": settings.read})
+        site = fleet_file.load(site_file) or sitefile.load(site_file, {"openadr": settings.read})
         table = settings.read(site)
         files = ("cert_file", "key_file", "ca_file")
         table = replace(

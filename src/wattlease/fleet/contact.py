@@ -77,11 +77,12 @@ class SiteContact:
 
     @property
     def fault(self) -> str | None:
-        if self.error or self.outlook is None:
-            return self.error
-        if (skew_s := max(self.ahead_s[0], -self.ahead_s[1])) > MOST_SKEW_S:
-            return f"its clock is {skew_s:.1f} s from the fleet's"
-        return None
+        skewed = f"its clock is over {MOST_SKEW_S} s from the fleet's" if self.is_skewed else None
+        return self.error or skewed
+
+    @property
+    def is_skewed(self) -> bool:
+        return bool(self._ahead_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
 
     def in_reach(self, now: LeaseTime) -> bool:
         return now - self.heard_at < REACH_S

@@ -123,6 +123,9 @@ class ShareKeeper:
         self._sites.ask(request, ShareState, answered, now)
 
     def _differs(self, event: str, contact: SiteContact, now: LeaseTime) -> bool:
+        logged = self._ledger.state.events.get(event)
+        if contact.is_skewed and logged and logged.target_w and not logged.cancelled_at:
+            return False  # It may be the fleet's calendar that is wrong about what is still needed.
         wanted, calendar_s = self.wanted(event, contact.name, now), self._clock.seconds(now)
         if any(contact.lacks(event, hold, calendar_s) for hold in wanted):
             return True
@@ -131,7 +134,7 @@ class ShareKeeper:
             return False
         # An earlier log of this fleet, which has been lost, may have promised those of its own.
         ours = all(self._mark in hold for hold in extra)
-        return event in self._ledger.state.events or (ours and now > self._sites.since + ORPHAN_S)
+        return logged is not None or (ours and now > self._sites.since + ORPHAN_S)
 
 
 def as_sent(

@@ -25,8 +25,8 @@ from wattlease.model.timing import LeaseTime
 from wattlease.replication.calls import BUSY
 from wattlease.replication.handler import Reaction, Tenure, encode
 
-MAX_SHARES = 5000
-"""That the site remembers at one time."""
+MOST_REMEMBERED = 20_000
+"""Shares and their holds together. It bounds what a fleet can make each poll cost."""
 ROUNDING_W = 1e-3
 
 
@@ -71,7 +71,7 @@ class ShareDesk:
 
     def set_share(self, request: api.SetShare, actor: str, reply: Reply, now: LeaseTime) -> None:
         """Log the version and judge a new hold side by side, and answer once both are done."""
-        self._check(request)
+        self._check(request, now)
         tie, refused, steps = self._state.fleet, dict[str, ShareQuote](), ["version", "hold"]
 
         def done(step: str, _: object = None) -> None:
@@ -96,10 +96,9 @@ class ShareDesk:
         if not (current and self._judge_one(request, actor, refused, partial(done, "hold"), now)):
             done("hold")
 
-    def _check(self, request: api.SetShare) -> None:
+    def _check(self, request: api.SetShare, now: LeaseTime) -> None:
         share = self._state.fleet.shares.get(request.id)
-        if share is None and len(self._state.fleet.shares) >= MAX_SHARES and request.holds:
-            raise ProblemError("over_limit", f"the site remembers {MAX_SHARES} shares already")
+        self._check_room(request, now)
         for hold in request.holds:
             if not (hold.id.startswith(HOLD_PREFIX) and hold.limit_mw and hold.start) or hold.hall:
                 raise ProblemError(
@@ -109,6 +108,18 @@ class ShareDesk:
             known = self._state.events.get(hold.id)
             if known and (known.request != hold or share is None or hold.id not in share.holds):
                 raise ProblemError("conflict", f"event {hold.id!r} is not this hold")
+
+    def _check_room(self, request: api.SetShare, now: LeaseTime) -> None:
+        """A share that the site has can always be released."""
+        shares, at = self._state.fleet.shares, self._clock.calendar(now)
+        known = shares.get(request.id)
+        if known and all(hold.id in known.holds for hold in request.holds):
+            return
+        if (
+            sum(1 + len(it.holds) for it in shares.values() if at < it.kept_until)
+            >= MOST_REMEMBERED
+        ):
+            raise ProblemError("over_limit", f"the site remembers {MOST_REMEMBERED} holds already")
 
     def _judge_one(
         self,
