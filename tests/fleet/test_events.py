@@ -175,3 +175,12 @@ def test_the_grid_sees_the_sites_but_not_what_they_say(fleet):
 def test_what_only_a_site_has_is_turned_away(fleet):
     for request in (api.ListJobs(), api.GetTie(), fleet.request(drop_mw=0.01, hall="0")):
         assert fleet.ask(request).code == "invalid"
+
+
+def test_a_booking_that_has_no_cover_since_a_site_is_silent_is_not_eased_to_get_some(fleet):
+    fleet.cut(1)
+    answer = fleet.accepted(limit_mw=0.105, notice_s=40)
+    for _ in range(10):
+        fleet.wait(1)
+        assert fleet.held_mw(answer.due) <= answer.target_mw
+    assert not fleet.ask(api.GetStatus()).at_risk

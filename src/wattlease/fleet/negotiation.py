@@ -58,6 +58,8 @@ class ShareTalks:
     ) -> None:
         self.event, self.stakes, self.window, self.target_w = event, dict(stakes), window, target_w
         self._sites, self._keeper, self._clock = sites, keeper, sites.clock
+        self.waives_cover = False
+        """Only for mending an event whose holds already fall short."""
         self._began_at = self._asked_again_at = now
         self._left_s = window.due_s - self._clock.seconds(now)
         self._tried: list[tuple[Choice, bool]] = []
@@ -106,13 +108,16 @@ class ShareTalks:
 
     def meets(self, choice: Choice, needs_cover: bool, now: LeaseTime) -> bool:
         """A site that is silent and counts at its peak is the one loss that the budget allows."""
-        levels = self.levels(choice)
         if needs_cover or not self._budget_is_spent(choice, now):
-            return covered_w(levels) <= self.target_w
-        return sum(limit_w for limit_w, _ in levels) <= self.target_w
+            return covered_w(self.levels(choice)) <= self.target_w
+        return self.total_w(choice) <= self.target_w
+
+    def total_w(self, choice: Choice) -> float:
+        """With no cover."""
+        return sum(limit_w for limit_w, _ in self.levels(choice))
 
     def _budget_is_spent(self, choice: Choice, now: LeaseTime) -> bool:
-        return any(
+        return self.waives_cover or any(
             choice[contact.name] is None
             and (not contact.in_reach(now) or self._owes_answer(contact.name))
             for contact in self._contacts()

@@ -71,7 +71,7 @@ class Rebalancer:
     def _look(self, event: EventRecord, pace: _Pace, now: LeaseTime) -> None:
         name, talks = event.request.id, self._talks(event, MOVE_S, now)
         standing = talks.standing(now)
-        is_short = not talks.meets(standing, False, now)
+        is_short = talks.total_w(standing) > talks.target_w
         (self.short.add if is_short else self.short.discard)(name)
         able = [site for site, it in self._sites.contacts.items() if it.takes_shares(now)]
         needs_cover = any(hold.safe_w for hold in standing.values() if hold)
@@ -87,7 +87,9 @@ class Rebalancer:
         if found:
             pace.split_at, pace.rest_s = now, min(2 * pace.rest_s, LONGEST_REST_S)
             self._host.log("splitting again", id=name, why=found[0])
-            self._deals.begin(name, Deal(partial(self._decide, event, found[1])), now)
+            self._deals.begin(
+                name, Deal(partial(self._decide, event, found[1], talks.total_w(standing))), now
+            )
 
     def _talks(self, event: EventRecord, within_s: float, now: LeaseTime) -> ShareTalks:
         """For the rest of the window, from when the newest split applies or `within_s` from now."""
@@ -102,11 +104,12 @@ class Rebalancer:
     def _mending(
         self, talks: ShareTalks, standing: Choice, now: LeaseTime
     ) -> tuple[str, ShareTalks] | None:
-        """If the target is out of reach, the sites give all that they can."""
-        if (lowest_w := least_w(talks.bids(now)) * (1 + WORTH_WORK)) > talks.target_w:
-            if lowest_w > covered_w(talks.levels(standing)) * (1 - SPARE_SHARE):
+        """If the target and its cover are out of reach, the sites give all that they can."""
+        if least_w(bids := talks.bids(now)) * (1 + WORTH_WORK) > talks.target_w:
+            lowest_w = sum(bid.floor_w for bid in bids) * (1 + WORTH_WORK)
+            if lowest_w > max(talks.target_w, talks.total_w(standing) * (1 - SPARE_SHARE)):
                 return None
-            talks.target_w = lowest_w
+            talks.target_w, talks.waives_cover = lowest_w, True
         return "its holds do not meet its target", talks
 
     def _bettering(
@@ -130,6 +133,8 @@ class Rebalancer:
         levels, market = talks.levels(standing), SiteMarket(talks.bids(now))
         if (limits_w := market.cheapest(talks.target_w)) is None:
             return None
+        if covered_w(levels) > talks.target_w:
+            return "it lacks cover, and can now have it", talks
         cost = market.cost([limit_w for limit_w, _ in levels])
         work = sum(self._sites.contacts[site].terms.work for site in able)
         saving, spare_w = cost - market.cost(limits_w), talks.target_w - covered_w(levels)
@@ -144,13 +149,15 @@ class Rebalancer:
         return None
 
     def _decide(
-        self, event: EventRecord, talks: ShareTalks, now: LeaseTime
+        self, event: EventRecord, talks: ShareTalks, before_w: float, now: LeaseTime
     ) -> SplitAgreed | Impasse | None:
         if event.cancelled_at:
             return Impasse(None, "it was cancelled")
         outcome = talks.advance(now)
         if outcome is None or isinstance(outcome, Impasse):
             return outcome
+        if talks.total_w(outcome) > max(event.owed_w, before_w):
+            raise RuntimeError(f"a new split of {talks.event!r} would be further from its target")
         return SplitAgreed(
             talks.event, agreed_split(event, talks, outcome, self._clock.seconds(now))
         )
