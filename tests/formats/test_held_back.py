@@ -22,7 +22,9 @@ STRAYS, RESTORES = [14, 33, 49], [4, 40, 96]
 
 def plan_of(seed):
     """A plan's first jobs are put straight into the ledger, so none may need a later format."""
-    return draw_plan(seed, without=("unmodified", "queues", "worse_hardware", "told_programs"))
+    return draw_plan(
+        seed, without=("unmodified", "queues", "worse_hardware", "told_programs", "spread_jobs")
+    )
 
 
 def seeds(quick, slow):

@@ -28,7 +28,11 @@ def swing_margin_w(swings_w: Floats) -> float:
 
 def swings_within_w(view: SiteSnapshot, swings_w: Floats, scope: int) -> float:
     """The same in one scope, from each unit's whole swing."""
-    return swing_margin_w(swings_w * view.units.share_within(scope))
+    units, share = view.units, view.units.share_within(scope)
+    if units.cross(scope):  # Such a unit may be capped on one side, and swing on the other.
+        inside_w = units.sum_within(view.swing_w, scope)
+        share = np.maximum(share, inside_w / np.maximum(view.job_swing_w, 1))
+    return swing_margin_w(swings_w * share)
 
 
 def swing_margins_w(swing_w: Floats, units: Units) -> Floats:

@@ -164,6 +164,8 @@ class SliceKeeper:
 def _ceiling(snapshot: SiteSnapshot, pulses: Pulses, scope: int, spare_w: float) -> Ceiling:
     """New slices may fill a scope up to the peak that it has anyway, and by `spare_w` more."""
     jobs = snapshot.units.within(scope)
-    ripple_w = pulses.ripple_w(snapshot.units.share_within(scope))
+    ripple_w = pulses.ripple_w(jobs)
+    if snapshot.units.cross(scope):  # The pulses of such units lie only partly in it.
+        ripple_w = snapshot.ripple_under_w(snapshot.run, scope)
     room_w = ripple_w.max() + spare_w - ripple_w - snapshot.former_slices_w(scope)
     return Ceiling(jobs, room_w.clip(0))

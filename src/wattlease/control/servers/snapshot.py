@@ -245,14 +245,17 @@ class SiteSnapshot:
     @derived
     def job_swing_w(self) -> Floats:
         """How far each job swings either side of its level, once its orders have landed."""
+        return self.units.sum(self.swing_w)
+
+    @derived
+    def swing_w(self) -> Floats:
+        """The same by server."""
         lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
         unheard_w = np.where(
             lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
         )
         cap_w = np.where(self.silent, unheard_w, self.cap_w)
-        return self.units.sum(
-            self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
-        )
+        return self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
 
     @derived
     def step_w(self) -> Floats:

@@ -359,6 +359,20 @@ def mass_cancel(rng: Random, plan: SimPlan) -> SimPlan:
     return replace(plan, orders=(*plan.orders, *orders))
 
 
+def spread_jobs(rng: Random, plan: SimPlan) -> SimPlan:
+    """Another scheduler runs a job or two that have a part in every hall, in place of others."""
+    scenario, kind = plan.scenario, rng.choice(plan.scenario.server_types)
+    halls, count = scenario.site.halls, rng.randint(1, 2)
+    running = [job for job in scenario.jobs_on(kind.name) if job.arrive_s is None]
+    if halls == 1 or not running or (most := kind.count // (2 * halls * count)) < 1:
+        return plan
+    like, nodes = rng.choice(running), halls * rng.choice((1, 1, rng.randint(1, most)))
+    pause = None if like.pause == "step" else like.pause
+    spread = JobGroup(like.workload, count, nodes, like.weight, like.pausable, pause=pause)
+    others = _without_servers(scenario, kind.name, count * nodes)
+    return _with_jobs(plan, (replace(spread, spread=True, least_run=like.least_run), *others))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -381,5 +395,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     far_booking: 0.08,
     told_programs: 0.15,
     mass_cancel: 0.12,
+    spread_jobs: 0.2,
 }
 """In the order in which they apply, each with the share of runs that has it."""
