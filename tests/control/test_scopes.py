@@ -33,3 +33,15 @@ def test_figures_go_between_groups_and_servers_and_skip_the_servers_that_are_in_
     assert groups.size.tolist() == [1, 3]
     assert groups.sum(np.arange(5.0)).tolist() == [2, 7]
     assert groups.spread(np.array([10.0, 20.0]), empty=-1).tolist() == [20, -1, 10, 20, 20]
+
+
+@pytest.mark.parametrize("scattered", [0, 40, 5000])
+def test_a_large_sites_sums_are_right_however_its_gangs_are_scattered(scattered):
+    rng, head = np.random.default_rng(scattered), np.arange(6000)
+    head[:4000] -= head[:4000] % 80
+    head[5900:] = -1
+    strays = rng.permutation(np.flatnonzero(head != np.arange(6000)))[:scattered]
+    head[strays] = rng.permutation(head[strays])
+    groups, values = Groups(head), rng.random(6000, np.float32)
+    assert groups.sum(values) == pytest.approx([values[head == x].sum() for x in groups.heads])
+    assert groups.sum(values > 0.5).tolist() == groups.tally(values > 0.5).tolist()

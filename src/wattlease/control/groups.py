@@ -4,8 +4,11 @@ from functools import cached_property
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, pick, sum_by
+from wattlease.control.arrays import SHORT, Floats, Ints, Mask, pick, sum_by
 from wattlease.control.frozen import freeze
+
+SHORTEST_STRETCH = 8
+"""Adding up a stretch of servers costs as much as adding this many one by one."""
 
 
 class Groups:
@@ -30,11 +33,36 @@ class Groups:
         return freeze(np.bincount(self.row, minlength=self.count + 1)[:-1].astype(np.float64))
 
     def sum(self, values: Floats | Mask) -> Floats:
-        return sum_by(self.row, values, self.count + 1)[:-1]
+        if (stretches := self._stretches) is None:
+            return sum_by(self.row, values, self.count + 1)[:-1]
+        # Most groups are one server, and most servers lie beside others of a large group.
+        starts, gang_of, gangs = stretches
+        sums = pick(values, self.heads).astype(np.float64, copy=False)
+        by_stretch = np.add.reduceat(values, starts, dtype=np.result_type(values, np.float32))
+        sums[gangs] = sum_by(gang_of, by_stretch, len(gangs) + 1)[:-1]
+        return sums
+
+    @cached_property
+    def _stretches(self) -> tuple[Ints, Ints, Ints] | None:
+        """Where each stretch of neighbours begins, its gang's place in the gangs, and their rows.
+
+        A gang is a group of several servers. The servers between gangs count as one more gang.
+        None if the stretches are too short to be worth adding up by themselves.
+        """
+        if len(self.row) < SHORT:
+            return None
+        gangs = np.flatnonzero(self.size > 1)
+        place = np.full(self.count + 1, len(gangs), np.int32)
+        place[gangs] = np.arange(len(gangs))
+        gang = pick(place, self.row)
+        starts = np.flatnonzero(np.append(True, gang[1:] != gang[:-1]))
+        if len(starts) * SHORTEST_STRETCH > len(gang):
+            return None
+        return freeze((starts, gang[starts].astype(np.intp), gangs))
 
     def tally(self, servers: Mask) -> Ints:
         """How many of each group's servers these are. Quick when they are few."""
-        return np.bincount(self.row[servers], minlength=self.count + 1)[:-1]
+        return np.bincount(self.row.compress(servers), minlength=self.count + 1)[:-1]
 
     def spread(self, values: Floats, empty: float = 0.0) -> Floats:
         """Gives each server its group's value."""
