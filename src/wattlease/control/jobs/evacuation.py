@@ -135,6 +135,8 @@ class Evacuation:
                 and (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None
             ):
                 queue.send(job, "moved", hall)
+                if capacity.has_judged_enough:
+                    break
 
     def _save_throughput(
         self, limit: Limit, schedule: Schedule, capacity: Capacity, queue: DepartureQueue
@@ -152,6 +154,8 @@ class Evacuation:
             self.commitments.act_for(limit.id)
             queue.send(job, "moved", hall)
             moving = True
+            if capacity.has_judged_enough:
+                break
         if moving:
             return
         for _, job in queue.jobs_in(_few(limit, schedule, savings.parks)):
