@@ -29,11 +29,13 @@ def test_a_limit_on_one_hall_gives_a_spread_job_one_cap_in_every_hall():
     live.assert_kept(answer)
 
 
-def test_a_hall_does_not_slow_a_whole_spread_job_for_the_few_watts_that_it_has_there():
+@pytest.mark.parametrize("deadline_s", [1, 10])
+def test_a_hall_does_not_slow_a_whole_spread_job_for_the_few_watts_that_it_has_there(deadline_s):
     """It has the lower weight, but four of its servers lose work for each that gives."""
     jobs = JobGroup("work", 1, nodes=12, spread=True), JobGroup("work", 12, weight=2)
     live = LiveSite(24, layout={"halls": 4}, physics=EXACT, jobs=jobs)
-    answer = live.event("e", 10, hall="2", drop_mw=0.002)
+    answer = live.event("e", deadline_s, hall="2", drop_mw=0.002)
+    assert live.snapshot().run[spread_servers(live)].all()
     live.wait(20)
     assert live.snapshot().cap_w[spread_servers(live)].min() >= WORK.busy_w
     live.assert_kept(answer)

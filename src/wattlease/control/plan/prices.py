@@ -21,9 +21,12 @@ FREE = -1e3
 """The price where no limit binds."""
 BISECTIONS = 22
 """They narrow a price to a hundred-thousandth, which moves no cap by a watt."""
-MOST_SWEEPS = 6
+MOST_SWEEPS = 12
 """Scopes that share a unit move each other's prices, so each is priced up to this many times."""
 SAME_PRICE = 1e-3
+"""They stop sooner once no price moves by more than this."""
+TIPPING = 8.0
+"""A price this far under another adds less than a two-thousandth to it."""
 
 
 class Curves(NamedTuple):
@@ -172,7 +175,9 @@ class Market:
     def _lowest_that(self, fits: Callable[[float], bool], least: float) -> float:
         if fits(least):
             return least
-        low, high = max(self.lowest, least), self.highest
+        # A shared unit already pays in another scope, so a price far under `lowest` can tip it.
+        low = max(self.lowest - TIPPING * self.zones.share_a_unit, least)
+        high = self.highest
         for _ in range(BISECTIONS):
             middle = (low + high) / 2
             low, high = (low, middle) if fits(middle) else (middle, high)

@@ -127,7 +127,7 @@ class Shed:
             # Until more servers are lowered than may fall silent, lowering more gains nothing.
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
-            saved_w = units.sum(np.maximum(reached_w - lowest_w, 0) * untried)
+            saved_w = units.sum_within(excess(reached_w - lowest_w) * untried, levels.limit.scope)
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
