@@ -21,10 +21,12 @@ FREE = -1e3
 """The price where no limit binds."""
 BISECTIONS = 22
 """They narrow a price to a hundred-thousandth, which moves no cap by a watt."""
-MOST_SWEEPS = 12
+MOST_SWEEPS = 30
 """Scopes that share a unit move each other's prices, so each is priced up to this many times."""
+MOST_PRICINGS = 120
+"""Of all scopes together, so that a round stays short. Stopping early costs work, and no aim."""
 SAME_PRICE = 1e-3
-"""They stop sooner once no price moves by more than this."""
+"""Sweeps stop sooner once no price moves by more than this."""
 TIPPING = 8.0
 """A price this far under another adds less than a two-thousandth to it."""
 
@@ -143,7 +145,7 @@ class Market:
         prices = self._sweep(aims_w, pause_price, free, free)
         if len(prices) == 1 or not self.zones.share_a_unit:
             return prices
-        for _ in range(MOST_SWEEPS):
+        for _ in range(min(MOST_SWEEPS, 1 + MOST_PRICINGS // len(prices))):
             before, prices = prices, self._sweep(aims_w, pause_price, prices, free)
             if np.abs(prices - before).max() < SAME_PRICE:
                 break
