@@ -29,7 +29,7 @@ _HURRY_S = 0.1
 
 class Readers:
     def __init__(self, site: Site, profile: Profile, reads_per_s: float = READS_PER_S) -> None:
-        self._every_s = 1 / reads_per_s
+        self._name, self._every_s = site.name, 1 / reads_per_s
         self._clients = {
             controller.name: AsyncClient(
                 replace(profile, controllers=(controller.api,)),
@@ -88,7 +88,7 @@ class Readers:
                 return
             if now - began > self._steady_limit_s:
                 why = self.last_error if status is None else f"{status.servers}; {status.doing}"
-                raise ClusterError(f"the site was not steady after {now - began:.0f} s: {why}")
+                raise ClusterError(f"{self._name} was not steady after {now - began:.0f} s: {why}")
 
     async def _ask(self, controller: str) -> Status | None:
         """A read that was sent before time 0 is left out of the record."""
