@@ -177,10 +177,17 @@ def test_what_only_a_site_has_is_turned_away(fleet):
         assert fleet.ask(request).code == "invalid"
 
 
-def test_a_booking_that_has_no_cover_since_a_site_is_silent_is_not_eased_to_get_some(fleet):
+def test_a_booking_that_has_no_cover_since_a_site_is_silent_is_not_eased_to_get_some():
+    fleet = LiveFleet((1, 1), sizes=(16, 4))
     fleet.cut(1)
-    answer = fleet.accepted(limit_mw=0.105, notice_s=40)
+    answer = fleet.accepted(limit_mw=0.06, notice_s=40)
     for _ in range(10):
         fleet.wait(1)
-        assert fleet.held_mw(answer.due) <= answer.target_mw
+        assert fleet.limits_mw()[0] + 0.4 * PEAK_MW <= answer.target_mw
     assert not fleet.ask(api.GetStatus()).at_risk
+
+
+def test_an_offer_stands_though_the_baseline_slips_before_it_is_taken(fleet):
+    refusal = fleet.event("no", drop_mw=0.19)
+    fleet.accepted(drop_mw=refusal.feasible_mw, baseline_mw=0.996 * refusal.baseline_mw)
+    fleet.assert_met()

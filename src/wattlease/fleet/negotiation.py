@@ -5,7 +5,8 @@ Accepting an event, amending it, giving cover back and moving shares are all thi
 1. Split the target by what the sites last said, and ask each for its hold.
 2. Agree as soon as the holds that sites have *logged* meet the target. Hints count for nothing.
 3. If a site refuses or is slow, split again without it.
-4. If no split fits, ask the sites for fresh floors. If none fits those, give up.
+4. If no split fits, ask the sites for fresh floors. If none fits those, use up the slack that
+   they keep in their offers, as a site does when its own offer is taken. Then give up.
 """
 
 from dataclasses import dataclass
@@ -30,6 +31,8 @@ LONGEST_S = 8.0
 """The answer comes before a client's usual 10 s are over."""
 ASK_AGAIN_S = 0.5
 MOST_SPLITS = 6
+STRETCHES = 0.3, 0.9
+"""The shares of the sites' slack that are tried, in turn."""
 CLOSE_ENOUGH = 0.003
 """A site keeps a hold that is within this share under the limit that it would now be given."""
 NAMED_SITES = 5
@@ -83,6 +86,8 @@ class ShareTalks:
             return None
         if in_time and (self._try_a_split(now) or self._ask_for_quotes(now)):
             return self.advance(now)
+        if in_time and any(self._try_a_split(now, stretch) for stretch in STRETCHES):
+            return self.advance(now)
         if in_time and any(self._may_yet_help(contact, now) for contact in self._contacts()):
             return None
         return self.impasse(now)
@@ -92,8 +97,8 @@ class ShareTalks:
         bids = self.bids(now)
         return Impasse(least_w(bids), self._limited_by(bids, now))
 
-    def bids(self, now: LeaseTime) -> list[Bid]:
-        return [self._bid(site, now) for site in self.stakes]
+    def bids(self, now: LeaseTime, stretch: float = 0.0) -> list[Bid]:
+        return [self._bid(site, now, stretch) for site in self.stakes]
 
     def standing(self, now: LeaseTime) -> Choice:
         """The best that is held so far."""
@@ -199,7 +204,7 @@ class ShareTalks:
                 )
         return quote
 
-    def _bid(self, site: str, now: LeaseTime) -> Bid:
+    def _bid(self, site: str, now: LeaseTime, stretch: float) -> Bid:
         contact, best, peak_w = (
             self._sites.contacts.get(site),
             self._best(site, now),
@@ -210,8 +215,9 @@ class ShareTalks:
             return fixed
         if self.event in contact.shares and contact.shares[self.event].withdrawn:
             return fixed
-        asked, floor_w = self._asked.get(site, ()), self._floor(contact, now).floor_w
+        asked, quote = self._asked.get(site, ()), self._floor(contact, now)
         has_refused = any(hold.id in contact.refused for hold in asked)
+        floor_w = quote.floor_w - (0.0 if has_refused else stretch * quote.slack_w)
         if floor_w >= fixed.floor_w and (has_refused or best is None):
             return fixed
         bid = contact.bid(
@@ -223,10 +229,10 @@ class ShareTalks:
         )
         return bid._replace(safe_w=max([bid.safe_w, *unconfirmed_w]))
 
-    def _try_a_split(self, now: LeaseTime) -> bool:
+    def _try_a_split(self, now: LeaseTime, stretch: float = 0.0) -> bool:
         if len(self._tried) >= MOST_SPLITS:
             return False
-        bids = self.bids(now)
+        bids = self.bids(now, stretch)
         has_cover = least_w(bids) < self.target_w or not self._budget_is_spent(
             self.standing(now), now
         )

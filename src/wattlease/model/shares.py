@@ -26,6 +26,8 @@ class ShareQuote(Struct, frozen=True):
 
     floor_w: Watts
     limited_by: str
+    slack_w: Watts = 0.0
+    """It will most likely take this much less, for a baseline that has moved since an offer."""
 
 
 class ShareState(Struct, frozen=True):

@@ -108,12 +108,11 @@ class Outlooks:
         limits = leader.commitments.parts(event)
         if not limits or limits[0].due <= now:
             return self.nothing("the deadline has passed")
-        drop_w, limited_by = Admission(leader.schedules.for_offer(view), limits[0]).offer()
-        firm, allowed = (
-            ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by),
-            self.operators_floor(window.hold_s),
-        )
-        return max(firm, allowed, key=lambda quote: quote.floor_w)
+        admission = Admission(leader.schedules.for_offer(view), limits[0])
+        drop_w, limited_by = admission.offer()
+        slack_w = float(admission.slack_w) if drop_w else 0.0
+        firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
+        return max(firm, self.operators_floor(window.hold_s), key=lambda quote: quote.floor_w)
 
     def _fresher_terms(self, firm: bool, now: LeaseTime) -> SiteTerms:
         view, turn = self._leader.view(), next(self._turns) if self._terms else TYPICAL_DEADLINE_S
