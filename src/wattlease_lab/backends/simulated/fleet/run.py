@@ -14,6 +14,7 @@ from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
+from wattlease_lab.backends.simulated.fleet.offers import overtaken
 from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
@@ -192,6 +193,9 @@ class FleetRun:
 
     def _excused(self, finding: Finding) -> bool:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
+        lost_a_site = tuple(f"{name}: " for name in overtaken(self._plan, self.record))
+        if self._careful and finding.rule == "offer" and finding.message.startswith(lost_a_site):
+            return True
         wild = self._plan.standard == "wild"
         late = (
             x for each in exchanges(self.record.history) for x in targets.check_answer_time(each)
