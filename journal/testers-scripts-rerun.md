@@ -54,3 +54,29 @@ These ran at `7eaf6e9`, once each, on two cores each. Some were copies whose set
 
 This run did not reach the other scripts of events, or those of clients, suspects, jobs, servers, connectors and earlier releases, the recorded loads, or the old seeds.
 Of Slurm's older scripts, ten passed just after Slurm's rule landed, one of them as a mended copy. Three have no result: the lost warning and the ties were mended for slices and not run to their end, and nor was the loan that runs into the next event.
+
+## Suspects, clients and earlier releases
+
+These 100 scripts, the second upgrade among them, ran at `376dbd3` without their controls, three or four at a time on three busy cores. 77 passed at once, though three of those, and the rig of the data scripts, had been given a `--check` first.
+Twenty more passed in a second run, once their set-up was mended. What each asserts is unchanged, unless its row says so.
+
+| scripts | why they could not run | the copy |
+| --- | --- | --- |
+| late copies undo later orders; a failed resume is hidden | `--checkpoint exit` needs a check | has one |
+| a restore deletes a parked job's checkpoint | the same, and parking waits for the rehearsal | has one, and waits |
+| a booking idles servers; a drained server is powered off; a report rewrites what was asked; a slow power-off | one job that can only be capped offers nothing | runs three, and waits 30 s |
+| doctor undoes an event's cap | two such servers offer nothing in 3 s | runs four under twice the limit, once the site is steady |
+| Slurm's lost warning, preemption, large array and ties | they booked before any stop was measured | waits until the same drop is on offer |
+| a booked drop with servers cut off | its 1,500 jobs were not measured in 30 s | waits 150 s |
+| unmeasured frozen jobs are offered as rated | the offer is now 0, which cannot be submitted | passes on an offer of 0, as it did on a refusal |
+| a repeated refusal states no amount | it knows requests by their size, and they have grown | has the new size |
+| the baseline check; a lost GPU; an edited site file; expiring certificates | as in the first table | the same mends, but with certificates of 180 s. That one no longer sees them expire, which it never asserted |
+| stepped calendars | libfaketime was not installed | unchanged |
+
+Three failed.
+
+| script | what happened |
+| --- | --- |
+| a second upgrade after going back to 0.2.0 | [Traced and mended](older-releases.md#what-stayed), with a test of its own. Daemons no longer run beside 0.2.0, so the script cannot be run again. A copy that goes back to 0.4.0 passes. |
+| a lone failing job | A known issue. |
+| servers are cut off as slices begin | **Not settled.** Against a limit of 31 kW, the steepest rises in spans of 3 s that begin 2 s apart were 53, 38, 47, 27, 23, 26 and 23. The gap is now filled, where it used to last all through the window. But the 47 came at least 4 s in, so probably after the stated 4.4 s. Its 375 servers shared those three cores, and the verdict was `unknown`, so it needs a run on cores of its own. |
