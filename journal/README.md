@@ -48,6 +48,9 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [format-5](format-5.md): how a change to a released format, or to what its entries do, is caught.
 - [one-line](one-line.md): merging the fixes and the features, and what the merge broke.
 - [leader-failures](leader-failures.md): the log outlives the leader's bugs; long steps; site changes.
+- [pure-look](pure-look.md): reads that change nothing, a frozen view, and what a look costs.
+- [leader-steps](leader-steps.md): effects as values, and a plan that may be made elsewhere or come back late.
+- [leader-memory](leader-memory.md): what a new leader knows, and three things that it used to forget.
 
 ## Promising and shedding
 
