@@ -21,12 +21,12 @@ def level_under_cap_w(low_w: _Floats, high_w: _Floats, cap_w: _Floats) -> _Float
 
 def cap_left(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
     """The share of a cap's drop that is still to come, this long after the cap was set."""
-    return 1 - np.clip(elapsed_s / max(ratings.cap_settle_s, 1e-3), 0, 1)
+    return _left(elapsed_s / max(ratings.cap_settle_s, 1e-3))
 
 
 def stop_left(ratings: Ratings, elapsed_s: _Floats) -> _Floats:
     """The share of a stop's drop that is still to come, this long after the stop took hold."""
-    return 1 - np.clip((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6), 0, 1)
+    return _left((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6))
 
 
 def failed_cap_chance(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
@@ -35,11 +35,16 @@ def failed_cap_chance(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
     Some caps are stuck for good. Other commands are ignored by chance: the agent sees that on its
     meter and tries once more, so in the end only those that were ignored twice are left.
     """
-    retried = 1 - cap_left(ratings, elapsed_s - ratings.cap_check_s)
-    ignored = ratings.cap_fail_rate * (1 - retried * (1 - ratings.cap_fail_rate))
-    return np.minimum(ratings.cap_stuck_share + ignored, 1.0)
+    at_first = min(ratings.cap_stuck_share + ratings.cap_fail_rate, 1.0)
+    lasting = lasting_failed_cap_chance(ratings)
+    return lasting + (at_first - lasting) * cap_left(ratings, elapsed_s - ratings.cap_check_s)
 
 
 def lasting_failed_cap_chance(ratings: Ratings) -> float:
     """The chance that a cap still has no effect once its retry has settled."""
-    return float(failed_cap_chance(ratings, np.inf))
+    return min(ratings.cap_stuck_share + ratings.cap_fail_rate**2, 1.0)
+
+
+def _left(done: _Floats | float) -> _Floats:
+    """What is left of a change that goes in a straight line. `done` may be outside 0 to 1."""
+    return np.subtract(1, done).clip(0.0, 1.0)

@@ -91,6 +91,8 @@ def test_slow_caps_are_still_known_once_every_controller_has_stopped():
         controller.revive()
     while not (host := live.cluster.leader()) or not host.core.leader:
         live.wait(0.05)
+    while live.leader.latest is None:
+        live.wait(0.005)
     assert live.leader.view().ratings.cap_settle_s > 4.5
     live.settle()
     assert_met_when_due(live, 4)

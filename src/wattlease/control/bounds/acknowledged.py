@@ -2,10 +2,12 @@
 
 from weakref import WeakKeyDictionary
 
+import numpy as np
+
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.bound import SiteBounds, bound
-from wattlease.control.bounds.failed_caps import one_common_failure_w
 from wattlease.control.bounds.outlook import Outlook
+from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.bounds.terms import ServerTerms
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -14,12 +16,17 @@ from wattlease.model.timing import LeaseTime
 class AcknowledgedTerms(ServerTerms):
     def __init__(self, view: SiteSnapshot, outlook: Outlook, at: LeaseTime) -> None:
         self.view, self.outlook, self._is_now = view, outlook, at <= view.now
-        self.level_w, self.risk = outlook.at(at)
-        self.risks = (self.risk,)
+        self._levels_w, self.risk = outlook.at(at)
+        self.level_w, self.risks = self._levels_w.values, (self.risk,)
+
+    def levels_w(self) -> ScopeSums:
+        return self._levels_w
 
     def swing_w(self) -> Floats:
-        """As it is now. With no further order it can only narrow."""
-        return self.outlook.swing_w
+        """A cap that may have failed narrows no swing, so this goes by the last proved one."""
+        view = self.view
+        cap_w = np.maximum(view.envelope.changes.proved_cap_w, view.top_cap_w)
+        return np.maximum(view.draws.swing_w(cap_w, view.top_run), self.outlook.swing_w)
 
     def late_w(self) -> Floats | None:
         return self.outlook.late_w if self._is_now else None
@@ -28,10 +35,7 @@ class AcknowledgedTerms(ServerTerms):
         return self.view.ripple_now_w(scope) if self._is_now else self.view.ripple_w(scope)
 
     def sudden_failure_w(self, scope: int) -> float | None:
-        if not self._is_now:
-            return None
-        in_slice_w = (self.view.draws.high_w - self.view.top_cap_w) * self.view.draws.sliced
-        return one_common_failure_w(self.risk, scope, in_slice_w)
+        return self.outlook.sudden_failure_w(scope) if self._is_now else None
 
 
 class _Acknowledged:

@@ -59,7 +59,7 @@ class SiteBounds(Generic[ItsTerms]):
 
     def __init__(self, terms: ItsTerms, budget: FaultBudget) -> None:
         self.terms, self.budget, self.scopes = terms, budget, terms.view.inventory.scopes
-        self.levels_w = ScopeSums(self.scopes, terms.level_w)
+        self.levels_w = terms.levels_w()
 
     def __getitem__(self, scope: int) -> "Bound":
         return Bound(self, scope)

@@ -10,7 +10,7 @@ from math import exp
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.allowances import chance_cover_w
 from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.frozen import derived
@@ -34,6 +34,11 @@ class CapRisk:
 
     def among(self, servers: Mask) -> "CapRisk":
         return CapRisk(self.scopes, self.extra_w * servers, self.chance)
+
+    def common(self, scope: int) -> Ints:
+        """A scope's servers on which a failure is no rarity."""
+        likely = (self.chance >= COMMON) & (self.extra_w > 0)
+        return np.flatnonzero(likely & self.scopes.within(scope))
 
     @derived
     def expected_w(self) -> Floats:
@@ -67,15 +72,6 @@ def whole_failures_w(risks: Sequence[CapRisk], scope: int) -> float:
     one_w = sum(risk.weighted_w[scope] for risk in risks) / variance
     plain_w = sum(risk.beyond_w[scope] for risk in risks)
     return min(_most_failures(variance / one_w**2) * one_w, plain_w)
-
-
-def one_common_failure_w(risk: CapRisk, scope: int, in_slice_w: Floats) -> float:
-    """The most that one cap adds which commonly fails. In a slice it adds `in_slice_w`."""
-    common = np.flatnonzero(
-        (risk.chance >= COMMON) & (risk.extra_w > 0) & risk.scopes.within(scope)
-    )
-    most_w = np.maximum(risk.extra_w[common], in_slice_w[common])
-    return float((most_w - risk.expected_w[common]).max(initial=0))
 
 
 def _most_failures(mean: float) -> int:

@@ -11,14 +11,16 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, between, excess
 from wattlease.control.bounds.failed_caps import CapRisk
+from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.frozen import derived, freeze
+from wattlease.control.remembered import remembered
 from wattlease.control.servers.envelope import Envelope
 from wattlease.model.draws import cap_left, failed_cap_chance, stop_left
 from wattlease.model.timing import LeaseTime
 
 
 class Prospect(NamedTuple):
-    level_w: Floats
+    levels_w: ScopeSums
     """With the expected share of the risk."""
     risk: CapRisk
 
@@ -35,8 +37,19 @@ class Outlook:
 
     def at(self, at: LeaseTime) -> Prospect:
         if at not in self._prospects:
-            self._prospects[at] = freeze(self._prospect(at))
+            self._prospects[at] = self._prospect(at)
         return self._prospects[at]
+
+    @remembered
+    def sudden_failure_w(self, scope: int) -> float:
+        """The most that one cap which commonly fails can add just now, at the top of a slice."""
+        draws, risk = self._envelope.draws, self.at(self._envelope.standing.now).risk
+        common = risk.common(scope)
+        in_slice_w = (draws.high_w[common] - self._envelope.top_cap_w[common]) * draws.sliced[
+            common
+        ]
+        most_w = np.maximum(risk.extra_w[common], in_slice_w)
+        return float((most_w - risk.expected_w[common]).max(initial=0))
 
     @derived
     def late_w(self) -> Floats:
@@ -47,7 +60,7 @@ class Outlook:
             late_w[moving.servers] = moving.late_w()
         if len(new := np.flatnonzero(envelope.newly_sliced)):
             top_w = np.minimum(envelope.draws.high_w[new], envelope.changes.falling_cap_w(new, now))
-            late_w[new] += excess(top_w - self.at(now).level_w[new])
+            late_w[new] += excess(top_w - self.at(now).levels_w.values[new])
         return late_w
 
     @derived
@@ -69,7 +82,7 @@ class Outlook:
             level_w[servers], extra_w[servers] = took_w, worst_w - took_w
             chance[servers] = np.maximum(chance[servers], lapse_chance)
         risk = CapRisk(envelope.inventory.scopes, extra_w, chance)
-        return Prospect(level_w + risk.expected_w, risk)
+        return Prospect(ScopeSums(risk.scopes, freeze(level_w + risk.expected_w)), risk)
 
 
 class _Moving:

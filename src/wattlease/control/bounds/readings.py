@@ -86,7 +86,7 @@ class ReadTerms(ServerTerms):
 
     def swing_w(self) -> Floats:
         """A reading shows its job's swing."""
-        return self._acknowledged.swing_w() * ~self._read
+        return self._acknowledged.outlook.swing_w * ~self._read
 
     def meter_variances(self) -> tuple[Floats, Floats]:
         """One reading can prove a miss, but `kept` takes many, whose noise averages out."""
@@ -113,9 +113,7 @@ class ReadTerms(ServerTerms):
         idle_w, off_w = inventory.idle_w[servers], inventory.off_w[servers]
         heard = self._fresh[servers] & ~envelope.draws.blind[servers]
         runs = heard & standing.running[servers]
-        most_w = self._acknowledged.level_w[servers]
-        if (late_w := self._acknowledged.late_w()) is not None:
-            most_w += late_w[servers]
+        most_w = self._acknowledged.level_w[servers] + self._acknowledged.outlook.late_w[servers]
         most_w = np.where(envelope.dark[servers], off_w, np.maximum(most_w, idle_w))
         # A job that is let up may want more than it is thought to.
         unshed = runs & (envelope.changes.was_w[servers] <= envelope.top_w[servers])

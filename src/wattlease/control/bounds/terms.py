@@ -8,6 +8,7 @@ import numpy as np
 from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.bounds.allowances import meter_deviation
 from wattlease.control.bounds.failed_caps import CapRisk
+from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.groups import Groups
 from wattlease.control.servers.snapshot import SiteSnapshot
 
@@ -40,6 +41,9 @@ class ServerTerms(ABC):
     def units(self) -> Groups:
         """The sets of servers that swing together."""
         return self.view.units
+
+    def levels_w(self) -> ScopeSums:
+        return ScopeSums(self.view.inventory.scopes, self.level_w)
 
     def low_w(self) -> Floats:
         """Any job can end and any server can fail, so only a reading can put it over this."""

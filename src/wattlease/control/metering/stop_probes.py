@@ -1,6 +1,6 @@
 """Finding out what each job's stop gives: by pausing it once, and again from its real slices."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from random import Random
 
 import numpy as np
@@ -14,7 +14,6 @@ from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.ripple import SLOTS
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stops import StopCurve
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
 from wattlease.model.leases import Phase
@@ -267,7 +266,7 @@ def _even(
     is room for the gaps that chance would leave within them.
     """
     rows, draws, units = rows[: 2 * AT_ONCE], snapshot.draws, snapshot.units
-    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+    rated = draws.as_rated
     pulses = rated.pulses(units, snapshot.inventory.peak_w, snapshot.has_job)[rows]
     workloads = snapshot.allocations.workload[units.heads[rows]]
     ripples_w = np.zeros((workloads.max() + 1, SLOTS))

@@ -76,7 +76,9 @@ class Shed:
 
     def bridge(self, planner: Planner, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
-        if self.excess_w(levels) <= 0:
+        # Orders that are still on their way can only lower the acknowledged bound.
+        acknowledged_w = confirmed(self._snapshot, levels.at)[levels.limit.scope].mean_w
+        if acknowledged_w <= levels.ceiling_w or self.excess_w(levels) <= 0:
             return
         snapshot = self._snapshot
         inside = snapshot.units.servers(snapshot.units.within(levels.limit.scope))

@@ -5,7 +5,6 @@ end only by rises. So a rise that goes alone also has to choose a good moment of
 """
 
 from collections import deque
-from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -18,7 +17,6 @@ from wattlease.control.ramp.releases import first_of_run
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stops import StopCurve
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime
 
@@ -138,7 +136,7 @@ def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float
     unknown = paused & (draws.duty > 0)
     if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
         return 0.0
-    rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+    rated = draws.as_rated
     return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
 
 

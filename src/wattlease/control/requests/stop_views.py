@@ -1,12 +1,9 @@
 """What has been measured of stops, and what offers hold back until more is."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stops import StopCurve
 from wattlease.model.stop_curves import NO_FALL
 from wattlease.model.views import StopView
 
@@ -19,7 +16,7 @@ def stop_views(snapshot: SiteSnapshot, scope: int) -> list[StopView]:
     unknown, (lag_s, left, overrun_s) = allocations.stops.unknown, allocations.stops.by_job
     held_w: Floats = np.zeros(parts.count)
     if (stoppable & unknown).any():
-        rated = replace(snapshot.draws, stop=StopCurve(*np.zeros_like(snapshot.draws.stop)))
+        rated = snapshot.draws.as_rated
         now_w, rated_w = (each.stopped_w(inventory.min_cap_w) for each in (snapshot.draws, rated))
         held_w = parts.sum(now_w - rated_w) * unknown
     falls = (overrun_s < NO_FALL.overrun_s) & (left < 1)

@@ -16,17 +16,14 @@ from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.stops import StopCurve
+from wattlease.control.servers.stops import StopInterval
 from wattlease.control.units import Units
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 RELEARN_S = 1.0
 """Servers report once in this time, so what jobs want is worked out no more often."""
-ENDLESS_S = 1e6
-"""The lag of a stop that will not come."""
 
 
 class _Swing(NamedTuple):
@@ -115,7 +112,7 @@ class DrawModels:
         self, wants: JobWants, conditions: ServerConditions, allocations: FrozenAllocations
     ) -> None:
         self.wants, self._conditions = wants, conditions
-        inventory, stop = allocations.inventory, _stop_curve(conditions, allocations)
+        inventory, stop = allocations.inventory, _stops(conditions, allocations)
         self.most = Draws(
             select(conditions.dark, inventory.off_w, inventory.idle_w),
             *wants.most,
@@ -124,20 +121,15 @@ class DrawModels:
             conditions.empty,
             allocations.duty,
             allocations.phase_s + conditions.shift_s,
-            stop,
+            stop.high,
             inventory.site.ratings.pause_settle_s,
         )
         """For bounds: no job wants less than it is declared to."""
-        self.likely = replace(self.most, low_w=wants.seen.low_w, high_w=wants.seen.high_w)
-        """For estimates. A freeze that has not been measured backs no promise, yet likely works."""
-        self.rated = self.likely
-        """The same goes for unmeasured slices, on servers that no reading shows yet."""
-        if allocations.stops.unknown.any():
-            known = allocations.units.parts.servers(~allocations.stops.unknown)
-            rated = freeze(StopCurve(*(each * known for each in stop)))
-            self.likely = replace(self.likely, stop=stop._replace(left=rated.left))
-            self.rated = replace(self.likely, stop=rated)
-        for part in (stop, self.most, self.likely, self.rated):
+        self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely)
+        """For estimates: each job wants what it has been seen to."""
+        self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
+        """For servers that were stopped and not read since, which a baseline must not overstate."""
+        for part in (*stop, self.most, self.likely, self.least):
             freeze(part)
 
     def hold_for(self, wants: JobWants, conditions: ServerConditions) -> bool:
@@ -145,12 +137,9 @@ class DrawModels:
         return wants is self.wants and not any((new != old).any() for new, old in pairs)
 
 
-def _stop_curve(conditions: ServerConditions, allocations: FrozenAllocations) -> StopCurve:
-    stop, units = allocations.stop_curve, allocations.units
-    if not conditions.clock_in_doubt.any():
-        return stop
-    unsliced = conditions.clock_in_doubt & units.servers(units.size > 1) & (allocations.duty > 0)
-    return stop._replace(
-        lag_s=np.where(unsliced, ENDLESS_S, stop.lag_s),
-        overrun_s=np.where(unsliced, PERIOD_S, stop.overrun_s),
-    )
+def _stops(conditions: ServerConditions, allocations: FrozenAllocations) -> StopInterval:
+    high, units = allocations.stop_curve, allocations.units
+    if conditions.clock_in_doubt.any():
+        sliced_gangs = units.servers(units.size > 1) & (allocations.duty > 0)
+        high = high.never_on(conditions.clock_in_doubt & sliced_gangs)
+    return StopInterval.of(high, ~units.parts.servers(allocations.stops.unknown))

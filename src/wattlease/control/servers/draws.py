@@ -1,6 +1,6 @@
 """What each server draws under a given cap, with its job running, paused or gone."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -55,6 +55,19 @@ class Draws:
         return Draws(
             rest_w, low_w, high_w, capless, blind, empty, duty, phase_s, stop, self.settle_s
         )
+
+    @derived
+    def as_rated(self) -> "Draws":
+        """As if every stop did all that the site file says, whatever has been measured."""
+        return replace(self, stop=StopCurve(*np.zeros_like(self.stop)))
+
+    def with_capless(self, capless: Mask) -> "Draws":
+        """As if just these servers' caps had failed."""
+        return self._with_capless(capless) if (capless != self.capless).any() else self
+
+    @remembered
+    def _with_capless(self, capless: Mask) -> "Draws":
+        return replace(self, capless=capless.copy())
 
     def running_w(self, cap_w: Floats) -> Floats:
         return level_under_cap_w(self.low_w, self.high_w, self._in_effect_w(cap_w))

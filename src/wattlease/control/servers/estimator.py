@@ -151,7 +151,7 @@ class Estimator:
         if metered.all() and not self._changes.awaits_starts:
             return envelope.mean_w
         guess_w, at = envelope.mean_w.copy(), np.flatnonzero(~metered)
-        guess_w[at] = self._changes.likely_w(standing, models.rated, at)
+        guess_w[at] = self._changes.likely_w(standing, models.least, at)
         light = self._changes.light(standing, models.likely, metered, guess_w)
         guess_w[light] = envelope.mean_w[light]
         # Its bounds allow for any load, but a baseline may not count one that nobody has seen.

@@ -186,7 +186,7 @@ class SiteSnapshot:
 
         A pulse that is counted too high hides the gap that it would leave, so neither bounds both.
         """
-        draws = replace(self.draws, capless=self.draws.capless & (self.flags & STUCK != 0))
+        draws = self.draws.with_capless(self.draws.capless & (self.flags & STUCK != 0))
         return draws.pulses(self.units, self.cap_w, ~np.where(self.silent, self.top_run, run))
 
     @derived
