@@ -37,6 +37,9 @@ And what the view has worked out in one process is not there in the other.
 Parts put messages, entries, replies and switch commands in an outbox. `append` used to say at once whether the log had room. It now has a `dropped` function, which five callers need.
 An entry still carries a function to call when it is applied, so `StepEffects` cannot be pickled, and does not need to be.
 
+Deferring the entries brought one bug, which a second reader found. An entry that could not be read back used to fail only its client's request, and now failed the leader.
+The client's retries would have done the same to each successor. Such an entry now ends only its own request again.
+
 ## A wrong turn
 
 While an acceptance waited, the leader looked every 12 ms even if nothing had been heard. It now looks when an acknowledgement has come, or after 0.1 s.

@@ -32,7 +32,7 @@ The hold on starts is part of the offer's promise, so it stays, but as one expli
 ## The check
 
 `wattlease simulate --extra-reads` plays each seed twice, the second time with four more reads a second, and compares the record and a hash of all orders.
-Seeds 92000001 to 92000040 gave no difference. The reads are made on the leader itself, so they leave out the API's lanes, its 0.1 s cache of status, and the hold.
+Seeds 92000001 to 92000040 gave no difference, and nor did 92000101 to 92000132 once the bounds, load, plan and ramp had been rebuilt. The reads are made on the leader itself, so they leave out the API's lanes, its 0.1 s cache of status, and the hold.
 
 A first planted bug, a read that observes again at the same instant, changed nothing on its seed. The one in the test also counts the look towards the baseline, and is caught.
 

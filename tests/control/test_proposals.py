@@ -74,3 +74,18 @@ def test_jobs_are_refused_once_their_descriptions_fill_the_ledger(site):
         for outcomes in [site.send(api.SubmitJob(f"{batch}-{n}", spec)) for n in range(100)]:
             site.wait(outcomes)
     assert site.ask(api.SubmitJob("one more", spec)).code == "over_limit"
+
+
+def test_an_event_that_the_log_cannot_hold_fails_only_its_own_request():
+    site, notes = Simulated(), []
+    controller, leader = site.leader, site.leader.core.leader
+    controller.log = lambda event, **fields: notes.append(event)
+    answers = []
+    unreadable = api.EventRequest("x" * 5000, 10, 30, drop_mw=0.001)
+    controller.call(
+        controller.life, controller.request, api.SubmitEvent(unreadable), answers.append
+    )
+    site.world.run_for(2)
+    assert [answer.code for answer in answers] == ["unavailable"]
+    assert controller.core.leader is leader and not leader.commitments.any_open
+    assert notes.count(REQUEST_CRASHED) == 1

@@ -110,7 +110,7 @@ def preview(
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
-    """Show whether an event would be accepted (else exit 3), and its cost. Changes nothing."""
+    """Show whether an event would be accepted (else exit 3), and its cost. Books nothing."""
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
     request = terms.request(fresh_id("preview"), hall)
     with connect(config) as client:

@@ -13,13 +13,15 @@ from wattlease.model.api import Outcome, Reply
 
 
 class WantedEntry(NamedTuple):
-    """A change for the log. If the term ends first, neither function is called."""
+    """A change for the log. If the term ends first, none of the functions is called."""
 
     change: Change
     actor: str
     applied: Callable[[], None]
     dropped: Callable[[], None]
     """Called if the log does not take it, because it is busy or in too old a format."""
+    rejected: Callable[[], None]
+    """Called if a client's change can never be logged, because it could not be read back."""
 
 
 @dataclass
