@@ -45,3 +45,14 @@ def test_a_large_sites_sums_are_right_however_its_gangs_are_scattered(scattered)
     groups, values = Groups(head), rng.random(6000, np.float32)
     assert groups.sum(values) == pytest.approx([values[head == x].sum() for x in groups.heads])
     assert groups.sum(values > 0.5).tolist() == groups.tally(values > 0.5).tolist()
+
+
+def test_a_group_whose_head_is_taken_keeps_its_other_servers():
+    groups = Groups(np.array([0, 0, 0, -1, 5, 5, -1]))
+    overlapping = groups.regrouped(np.array([3, 6, 0, 3]), np.array([0, 0, 1, 1]))
+    assert overlapping.head.tolist() == [0, 1, 1, 0, 5, 5, 6]
+
+
+def test_a_head_outside_its_own_group_is_refused():
+    with pytest.raises(ValueError, match="server 2"):
+        Groups(np.array([3, 1, 0, 3]))

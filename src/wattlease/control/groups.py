@@ -23,10 +23,25 @@ class Groups:
         self.head: Ints = freeze(head.copy())
         self.heads = freeze(np.flatnonzero(head == np.arange(len(head))))
         self.count = len(self.heads)
-        rows = np.empty(len(head) + 1, np.intp)
+        rows = np.full(len(head) + 1, -1)
         rows[self.heads], rows[-1] = np.arange(self.count), self.count
         self.row: Ints = freeze(rows[head])
         """By server. One that is in no group has the row after the last, which is `count`."""
+        if self.row.min(initial=0) < 0:
+            raise ValueError(f"the head of server {self.row.argmin()} is not in its own group")
+
+    def regrouped(self, servers: Ints, labels: Ints) -> "Groups":
+        """With these servers moved into new groups, one for each label.
+
+        A server that is named twice gets its last label. A group that loses its head gets another.
+        """
+        head, count = self.head.copy(), len(self.head)
+        head[servers] = count + labels
+        beheaded = self.servers(head[self.heads] >= count)
+        moved = np.flatnonzero(beheaded | (head >= count))
+        _, first, group = np.unique(head[moved], return_index=True, return_inverse=True)
+        head[moved] = moved[first][group]
+        return Groups(head)
 
     @cached_property
     def size(self) -> Floats:

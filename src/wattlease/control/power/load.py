@@ -120,6 +120,7 @@ class Load:
         """With these jobs too. One that shares a server leaves only caps for both."""
         site, inventory = snapshot.inventory.site, snapshot.inventory
         servers: list[int] = []
+        labels: list[int] = []
         rows: list[tuple[float, ...]] = []
         stops: list[tuple[float, ...]] = []
         for spec, its_servers, ends_at, phase_s, measure in arrivals:
@@ -127,6 +128,7 @@ class Load:
             span_w = snapshot.profiles.new_span_w(workload)
             stop = snapshot.allocations.stops.of(measure, spec.pause == "slice")
             stops += [stop.values] * len(its_servers)
+            labels += [len(servers)] * len(its_servers)
             servers += its_servers
             rows += [
                 (
@@ -143,7 +145,7 @@ class Load:
         at: Ints = np.array(servers)
         heads, ends_at_s, phases_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
-        head, draws = self.units.head.copy(), self.draws
+        draws = self.draws
         curve = np.array(draws.stop)
         curve[:, at] = np.transpose(stops)
         draws = replace(
@@ -160,7 +162,8 @@ class Load:
         split = self.busy[heads.astype(int)] & (native == 0)
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values
-        head[at[~shared]] = np.where(split, at, heads)[~shared]
+        label = np.where(split, np.arange(len(at)), labels)
+        units = self.units.regrouped(at[~shared], label[~shared])
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
             values = np.clip(values, inventory.idle_w[at] + 1, inventory.peak_w[at])
             draw_w[at] = np.where(shared | new["full_speed"][at], inventory.peak_w[at], values)
@@ -168,10 +171,10 @@ class Load:
         new["busy"][at], new["paused"][at], new["leaving"][at] = True, True, False
         new["native"][at], new["lingering"][at] = native, False
         new["ends_at"][at] = np.maximum(ends_at_s, np.where(shared, self.ends_at[at], -NEVER))
-        tied = np.isin(head, head[at[shared]]) & (head >= 0)
+        tied = np.isin(units.head, units.head[at[shared]]) & (units.head >= 0)
         for name in ("pausable", "movable", "parkable"):
             new[name][tied] = False
-        return Load(Groups(head), draws, **new)
+        return Load(units, draws, **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""
