@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.inventory import Inventory
 from wattlease.model.timing import Ratings, Timing
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster

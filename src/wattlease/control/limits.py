@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 BASELINE_S = 10.0

@@ -10,7 +10,7 @@ from msgspec import structs
 from tests.control.live import DAY_S, LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from tests.runner.sites import SCENARIO
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.reserves import ReserveRequest

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease_lab.scenario.schema import JobGroup

@@ -13,7 +13,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 EXACT = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)

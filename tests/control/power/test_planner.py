@@ -11,7 +11,7 @@ from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 WEIGHTS = 1, 3, 9, 27

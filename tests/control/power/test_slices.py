@@ -122,7 +122,7 @@ def plan_for(snapshot, drop_w, **options):
 def test_a_watt_comes_from_a_cap_then_from_a_cheap_slice_and_never_from_a_useless_one():
     jobs = default_jobs(6), default_jobs(6, weight=2)
     snapshot = LiveSite(12, jobs=jobs).snapshot()
-    cheap = snapshot.allocations.weight[snapshot.units.heads] == 1
+    cheap = snapshot.units.weight == 1
     assert not plan_for(snapshot, 6000).paused.any()
     plan = plan_for(snapshot, 12 * (WORK.busy_w - GPU.min_cap_w) + 8000)
     assert plan.paused.any()

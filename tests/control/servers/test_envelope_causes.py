@@ -10,8 +10,8 @@ from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.changes import Changes
-from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.ledger.records import RollCall
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 

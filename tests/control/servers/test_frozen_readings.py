@@ -4,8 +4,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from wattlease.control.bounds.readings import witnessed
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.changes import FROZEN_S
-from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease_lab.plant.server import PlantServer
 
 

@@ -7,7 +7,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.rehearsal import has_shadow, under_control
 from wattlease.control.power.standby import NO_RESERVES
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.chronicle import HOUR_S, Hour
 from wattlease.ledger.entries import HourNoted

@@ -45,7 +45,7 @@ class DepartureQueue:
         self._promised_gb = whole_gb - float(allocations.checkpoint_gb[heads[ahead[heads]]].sum())
         unfit = unfit | allocations.leaving | allocations.stopping
         unfit |= ~(snapshot.responsive & snapshot.current)
-        self.heard = allocations.movable[units.heads] & (units.tally(unfit) == 0)
+        self.heard = units.movable & (units.tally(unfit) == 0)
         self.able = self.heard & (units.tally(~snapshot.controlled) == 0)
 
     def jobs_in(self, rows: Ints) -> list[tuple[int, JobRecord]]:

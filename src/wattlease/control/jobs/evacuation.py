@@ -19,8 +19,9 @@ from wattlease.control.plan.round import ParkingNeeds
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.schedules import ScheduleSource
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStaying
 from wattlease.ledger.memory import Preparations

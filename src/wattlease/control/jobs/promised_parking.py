@@ -8,7 +8,7 @@ from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import PROMPT_S
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import Need
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 

@@ -14,8 +14,8 @@ from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import PARK_FINISH_S, Need
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import JobRecord
 

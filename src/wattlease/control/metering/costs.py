@@ -8,8 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Departures

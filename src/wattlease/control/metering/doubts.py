@@ -4,7 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, largest_sum
 from wattlease.control.bounds.readings import FRESH_RENEWALS
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 

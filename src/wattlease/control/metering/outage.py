@@ -10,8 +10,9 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.bounds.allowances import SIGMAS
 from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger

@@ -10,8 +10,9 @@ from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.replication.clock import CalendarClock

@@ -12,10 +12,11 @@ from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.observer import Observer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable

@@ -9,7 +9,7 @@ from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.groups import Groups
 from wattlease.control.plan.balance import fillers, release_order
 from wattlease.control.plan.raises import Raises
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S, SLOT_S

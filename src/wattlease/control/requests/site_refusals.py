@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from wattlease.control.arrays import Mask
 from wattlease.control.power.schedule import Schedule
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.ledger.state import Ledger
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff, some

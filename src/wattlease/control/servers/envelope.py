@@ -10,9 +10,10 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, between, excess, select
 from wattlease.control.frozen import derived
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.draws import Draws
-from wattlease.control.servers.inventory import WHOLE_SITE, Inventory
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable

@@ -11,7 +11,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms, witnessed
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
