@@ -6,7 +6,7 @@ import pytest
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.bounds.readings import ReadTerms
-from wattlease.control.metering.outage import proved_w
+from wattlease.control.bounds.tallied import proved_w
 
 
 def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():

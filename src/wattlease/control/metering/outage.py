@@ -2,12 +2,11 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask
-from wattlease.control.bounds.allowances import SIGMAS
+from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.bounds.tallied import Told, bounded_w, proved_w, slice_margins_w
 from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
 from wattlease.control.scopes import WHOLE_SITE
@@ -23,27 +22,8 @@ from wattlease.replication.clock import CalendarClock
 STEP_S = 0.5
 GAP_S = 2.5
 """No lease lapses in a shorter gap, so a straight line across it is as good."""
-TALLIES_APART_S = 1.0
-FRESH_ERROR = 0.03
-"""A tally's readings are of mixed ages, so they prove this share less than their sum."""
-
-SLICE_SIGMAS = 2.0
-"""A tally adds up sliced servers' instants. Every sample of an outage must pass, so few will do."""
-AGREEING = 1.25
-"""Two relays' sums of sliced servers differ by less than this factor."""
 BLUR_S = 1.5
 """A tally holds readings from this long before its time."""
-
-
-class Told(NamedTuple):
-    """One relay's tallies of one part of the site, as columns."""
-
-    at: Floats
-    power_w: Floats
-    fresh_w: Floats
-    high_w: Floats
-    paused_w: Floats = np.zeros(0)
-    paused_servers: Floats = np.zeros(0)
 
 
 @dataclass(eq=False)
@@ -102,17 +82,16 @@ class OutageBackfill:
             _add(history, clock.seconds(at), *at_w)
 
     def _widened(self, times: Floats, low_w: Floats, high_w: Floats) -> tuple[Floats, Floats]:
-        inventory, duty = self.inventory, self.allocations.duties()
-        height_w = inventory.safe_cap_w - inventory.idle_w
-        slices_w = np.sqrt(inventory.by_scope(height_w * height_w * duty * (1 - duty)))
-        high_w = high_w + SLICE_SIGMAS * slices_w
+        inventory = self.inventory
+        under_w, over_w = slice_margins_w(inventory, self.allocations.duties())
+        high_w = high_w + over_w
         for event in self.ledger.open_events.values():
             for since, _, _ in event.spans():
                 opened_s = times - self.clock.lease_time(since)
                 high_w[(opened_s > -STEP_S) & (opened_s < BLUR_S)] = NEVER
         if inventory.site_metered:
             high_w[:, WHOLE_SITE] = NEVER
-        return np.maximum(low_w - SIGMAS * slices_w, 0), high_w
+        return np.maximum(low_w - under_w, 0), high_w
 
     def _split_w(self, times: Floats, told: Told, off: Mask) -> tuple[Floats, Floats]:
         """What is known to have been drawn, and what is guessed of servers that were not heard.
@@ -156,32 +135,6 @@ def _beat_w(times: Floats, told: Told, snapshot: SiteSnapshot, servers: Mask) ->
     mean_w = float(means_w[paused].mean())
     beat_w: Floats = np.interp(times, told.at, told.paused_servers * mean_w - told.paused_w)
     return beat_w
-
-
-def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
-    """The lower of the tallies on either side, and nothing where they are far apart."""
-    before, after, near = _neighbours(times, at)
-    least_w: Floats = np.minimum(fresh_w[before], fresh_w[after]) * near * (1 - FRESH_ERROR)
-    return least_w
-
-
-def bounded_w(times: Floats, series: list[Told]) -> Floats:
-    """Agents report to their two relays in turn, so each relay's sum is one of the same power."""
-    bounds_w = np.full((len(series), len(times)), NEVER)
-    for bound_w, told in zip(bounds_w, series, strict=True):
-        before, after, near = _neighbours(times, told.at)
-        near &= (told.at[0] <= times) & (times <= told.at[-1])
-        bound_w[near] = (told.high_w[before] + told.high_w[after])[near] / 2
-    # One that has lost many servers says nothing of them, and the other is the better bound.
-    best_w = bounds_w.min(axis=0)
-    mean_w: Floats = np.where(bounds_w <= best_w * AGREEING, bounds_w, best_w).mean(axis=0)
-    return mean_w
-
-
-def _neighbours(times: Floats, at: Floats) -> tuple[Ints, Ints, Mask]:
-    after = np.searchsorted(at, times).clip(0, len(at) - 1)
-    before = (after - 1).clip(0)
-    return before, after, at[after] - at[before] <= TALLIES_APART_S
 
 
 def run_down_w(

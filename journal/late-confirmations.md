@@ -1,0 +1,43 @@
+# Late confirmations
+
+**Problem.** The `thin` drill, seed 1000580, refused its own one-second offer on shared cores: too few servers had confirmed. Yet power was at the target after 0.6 s.
+I had no logs of that run, and the simulator had never shown it.
+
+## The trace
+
+I ran the same scenario and seed at 7,200 servers on 4 cores of a busy machine, with the event and its faults eight times over, and logged the bound at each look. One of the eight was refused.
+
+| time after the request | servers that owed an answer | the leader's bound | true power |
+| --- | --- | --- | --- |
+| 0.1 s | 6,508 | 22.2 MW | 21.9 MW |
+| 0.43 s | 4,413 | 16.8 MW | 14.7 MW |
+| 0.78 s | 4,413 | 16.8 MW | 10.7 MW |
+| 0.94 s | 2,876 | 15.8 MW | 9.6 MW |
+
+For 0.4 s no answer arrived while 4 MW went. A relay sends an order to all its servers before it reads any answer, which is right for the power. So on busy cores the answers wait in its socket.
+The leader dated each change by when the relay *read* its report, and allowed a stop 0.2 s from then. So at 0.94 s it had 1,500 more answers, and counted 2.7 MW of all that it had as still falling at the deadline.
+Any answer that was read after 0.8 s counted only in part, and one read at 0.95 s for a quarter, though the stop had long settled.
+
+In the simulator, holding the reports back for 0.9 s gives the same refusal (`tests/control/test_late_confirmations.py`).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Size the first orders for the latest arrival that the offer allows | My first guess. It is not the cause: with every order 0.7 s late, 12,000 array servers still confirmed. A test keeps that |
+| Let relays read between pushes | It delays the fall itself, and does nothing for a report that is lost |
+| Date a change from when the order was sent | Unsafe: the order may be what was late |
+| Let the report carry the age of its change | It mends a lost report, but not one that waits in a socket, which is this case |
+| **Let the agent date its change on the relay's clock** | Chosen |
+
+Each lease carries the relay's time, taken after the request that it quotes was sent. So the agent knows the most by which the relay's clock is ahead of its own, to within the quickest one-way trip, and needs no synchronised clock.
+The date is that of the first report of the new state, which is what a prompt relay would have stamped. It costs 9 bytes in a report and 8 in a digest's row.
+
+Only the course of a fall uses the date. Whether a *reading* shows a settled change still goes by when it was heard: a report that waited 0.8 s has a reading from before the stop, which would have been learned as an error of kilowatts.
+
+## What remains
+
+An acceptance must come before the deadline, so answers that are still unread then are no use, and the request is refused. The run in the table would have been refused even so: 2,876 answers were still missing at 0.94 s.
+The change moves the limit from about 0.8 s to the deadline itself. Past that, only cheaper relays or more cores help.
+
+The trace also showed the leader taking a whole look every 12 ms through those 0.4 s, on the cores that the relays were short of.
