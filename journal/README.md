@@ -17,6 +17,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [failing-safe](failing-safe.md): capping needs no disk, and no evidence is never good evidence.
 - [power-in-memory](power-in-memory.md): a pause has one home, on tmpfs; agents that keep restarting; devices that are slow, or dropped.
 - [own-identities](own-identities.md): a new authority at each rotation, a secret for each gang, and what the grid may read.
+- [daemons-work](daemons-work.md): why a job may not start a container through a daemon, and how that is caught.
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and how time was once lent at booking.
 - [slurm-fails-safe](slurm-fails-safe.md): Slurm gives the grace, adapters stand by, and a prolog is the last gate.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
