@@ -64,6 +64,7 @@ class CapSpeeds:
         self.rated_inventory = inventory
         """A copy of the inventory with the findings. Each new one makes another copy."""
         self._rated_on: object = None
+        self._untimed_in_view = inventory.untimed
         self._settle_s = {kind: speed.settle_s for kind, speed in logged.items()}
         for kind in (kind for kind, speed in logged.items() if speed.gradual):
             self._courses[kind].extend([True] * LEAST_SAMPLES)
@@ -75,10 +76,8 @@ class CapSpeeds:
 
     @property
     def logging(self) -> bool:
-        """Whether offers await a finding that is on its way to the log."""
-        return bool(
-            self.rated_inventory.untimed[np.isin(self._inventory.type, [*self._settle_s])].any()
-        )
+        """Whether offers await a finding that is on its way to the log, or to the view."""
+        return bool(self._untimed_in_view[np.isin(self._inventory.type, [*self._settle_s])].any())
 
     def in_doubt(self) -> Mask:
         """By type: it has no finding, or a slow one that a few ignored caps could explain."""
@@ -101,6 +100,7 @@ class CapSpeeds:
 
     def watch(self, snapshot: SiteSnapshot, probed: Mask) -> Mask:
         """Returns the servers whose falls it has just timed, or given up on."""
+        self._untimed_in_view = snapshot.inventory.untimed
         self._follow(snapshot, probed)
         due = self._due.copy()
         servers, settle_s = self._sample(snapshot)
@@ -164,6 +164,8 @@ class CapSpeeds:
         rest_s = np.where(probed & ~self._due, 0, RESTED_S)
         new = np.flatnonzero(changes.at > np.maximum(self._changed_at, server_table.since) + rest_s)
         self._due[new] = self._heeded[new] & (server_table.cap_w[new] <= cap_w[new] + 1)
+        # A raise that a server reports just as its probe begins is no answer to the probe.
+        self._due[new] &= cap_w[new] < changes.from_w[new]
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive & snapshot.running
         self._noted[new] = False
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
