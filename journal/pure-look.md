@@ -36,6 +36,9 @@ Seeds 92000001 to 92000040 gave no difference, and nor did 92000101 to 92000132 
 
 A first planted bug, a read that observes again at the same instant, changed nothing on its seed. The one in the test also counts the look towards the baseline, and is caught.
 
+An offer from older readings meets more news before it is taken. Seed 286 was refused its offer 20 ms after reading it: four caps that the leader knew to be slow had just failed their
+agents' checks, which go by the rated time. That could always happen within an offer's 2 s. An offer now counts no cap that is slow or untimed while its check is pending.
+
 ## What it cost, and the look's speed
 
 `bench/leader.py --scenario rated --stages` at 12,000 servers, ms for each look in an event. Each is one run on a machine with a load of 45 to 60 on 32 cores,
