@@ -14,7 +14,9 @@ def test_no_controller_governs_by_its_own_wrong_calendar_after_a_restart(wrong):
     right = controllers[wrong].calendar
     controllers[wrong].calendar = lambda: right() - timedelta(hours=1)
     led = set()
-    for _ in range(8):
+    for restarts in range(40):  # At least 8, and then until the wrong one has had a turn.
+        if restarts >= 8 and controllers[wrong] in led:
+            break
         for controller in controllers:
             controller.kill()
         for controller in controllers:
