@@ -56,7 +56,7 @@ $(VENV)/installed-test: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e ".[test]"
 	touch $@
 
-$(LOWEST)/installed: pyproject.toml | $(BIN)/pip
+$(LOWEST)/installed: pyproject.toml
 	$(PYTHON) -m venv --clear $(LOWEST)
 	grep -oE '[A-Za-z0-9._-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' >$(LOWEST)/bounds.txt
 	$(LOWEST)/bin/pip install -q --disable-pip-version-check -c $(LOWEST)/bounds.txt -e ".[test,bench]"

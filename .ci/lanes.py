@@ -183,6 +183,7 @@ def main():
     options, began, ended = parse(), time.monotonic(), []
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     shutil.rmtree(OUT, ignore_errors=True)
+    Path(".venv").mkdir(exist_ok=True)  # Or the installs, which all go under it, race to make it.
     plan = Plan(options, Path(tempfile.mkdtemp(prefix="ci-")))
     for task in pool.run(plan.first_tasks()):
         ended.append(task)
