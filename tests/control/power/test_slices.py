@@ -191,3 +191,10 @@ def test_the_gaps_that_ended_jobs_leave_are_filled_within_two_periods(hold_s):
     live.wait(10)
     power_w = np.array([each.site_w for each in live.cluster.samples[first:]])
     assert (power_w[20:] - power_w[:-20]).max() <= 12_500
+
+
+def test_no_phase_makes_up_for_parts_that_are_together_too_large_to_be_sliced():
+    parts = [(JobSpec("work", servers=2, external="slurm:7"), [n]) for n in range(0, 40, 2)]
+    jobs = [*parts, *[(JobSpec("work"), [n]) for n in range(40, 140)]]
+    pulses = pulses_of(phases_for(SITE, jobs)[len(parts) :], [1] * 100)
+    assert np.ptp(pulses.ripple_w()) < GANG_W

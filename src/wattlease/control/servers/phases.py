@@ -6,14 +6,14 @@ that leaves the least ripple in all of them.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from math import log2
 
 import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.servers.ripple import SLOTS, Pulses, clipped_slice
-from wattlease.control.servers.traits import is_too_large_to_slice
+from wattlease.control.servers.traits import can_pause_together
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import SLOT_S, pattern_of
@@ -42,6 +42,8 @@ class Phases:
         self._ripples_w: defaultdict[Hashable, Floats] = defaultdict(lambda: np.zeros(2 * SLOTS))
         self._shapes_w: dict[tuple[str, int], Floats] = {}
         self._placed: dict[int, tuple[tuple[Hashable, ...], Floats, JobSpec]] = {}
+        self._counted: set[int] = set()
+        """Those of the placed jobs that are in the ripples."""
         self._parts: dict[str | None, dict[int, float]] = {}
         """By another scheduler's name for a job: the phase of each of its parts."""
 
@@ -64,26 +66,35 @@ class Phases:
         self.remove(job)
         if (shapes_w := self._shapes_of(spec)) is not None:
             groups = _groups(spec, self._site.servers[first_server].hall)
-            # Others must not fill the gaps of a job that will never be sliced.
-            counts = not (spec.full_speed or is_too_large_to_slice(spec, self._site))
-            shape_w = shapes_w[round(phase_s / SLOT_S) % SLOTS] * counts
-            self._placed[job] = groups, shape_w, spec
+            self._placed[job] = groups, shapes_w[round(phase_s / SLOT_S) % SLOTS], spec
             if spec.external:
                 self._parts.setdefault(spec.external, {})[job] = phase_s
-            self._count(groups, shape_w * spec.servers)
+            self._recount(self._parts.get(spec.external, [job]))
 
     def remove(self, job: int) -> None:
         if job in self._placed:
-            groups, shape_w, spec = self._placed.pop(job)
-            self._count(groups, shape_w * -spec.servers)
+            self._count(job, False)
+            *_, spec = self._placed.pop(job)
             if spec.external:
                 del self._parts[spec.external][job]
+                self._recount(self._parts[spec.external])
                 if not self._parts[spec.external]:
                     del self._parts[spec.external]
 
-    def _count(self, groups: tuple[Hashable, ...], ripple_w: Floats) -> None:
-        for group in groups:
-            self._ripples_w[group] += ripple_w
+    def _recount(self, parts: Collection[int]) -> None:
+        """Count all parts of a job, or none. Others must not fill gaps that it never leaves."""
+        specs = [self._placed[part][2] for part in parts]
+        can_be_sliced = can_pause_together(specs, self._site)
+        for part, spec in zip(parts, specs, strict=True):
+            self._count(part, can_be_sliced and not spec.full_speed)
+
+    def _count(self, job: int, counts: bool) -> None:
+        if counts != (job in self._counted):
+            self._counted ^= {job}
+            groups, shape_w, spec = self._placed[job]
+            ripple_w = shape_w * (spec.servers if counts else -spec.servers)
+            for group in groups:
+                self._ripples_w[group] += ripple_w
 
     def _shapes_of(self, spec: JobSpec) -> Floats | None:
         """One server's ripple, with a row for each slot in which its slice might begin."""
