@@ -76,6 +76,7 @@ class Draws:
         """While a lease says pause: what a stop leaves, and the mean of its slices."""
         return self.rest_w if self._stops_fully else self._with_residue_w(cap_w)
 
+    @remembered
     def level_w(self, cap_w: Floats, run: Mask) -> Floats:
         """With its job running, or else paused."""
         if (run := run | self.blind).all():

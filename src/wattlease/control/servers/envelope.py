@@ -117,7 +117,7 @@ class Envelope:
 
     def most_w(self, cap_w: Floats) -> Floats:
         """Its highest level under these caps, if its job runs whenever it may."""
-        most_w: Floats = self.draws.level_w(cap_w, self.top_run)
+        most_w: Floats = self.draws.level_w(cap_w, self.top_run).copy()
         if self.standing.off.any():  # One that is off, unless we keep it so, can boot at any time.
             most_w = np.maximum(most_w, self.inventory.idle_w * ~self.standing.kept_off)
         self.add_checkpoints(most_w, cap_w)
