@@ -19,6 +19,7 @@ from wattlease.ledger.records import JobRecord
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S, SLOT_S
+from wattlease.model.stop_curves import StopMeasure
 from wattlease_lab.scenario.genesis import site_of
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -142,6 +143,7 @@ def test_the_parts_of_a_job_are_paused_together_and_cost_what_the_whole_is_worth
         part = JobRecord(
             str(number), number, spec, state="running", token=number, servers=(names[server],)
         )
+        part.stop = StopMeasure()
         live.leader.allocations.job_changed(part)
     snapshot = live.snapshot()
     units = snapshot.units
@@ -149,7 +151,7 @@ def test_the_parts_of_a_job_are_paused_together_and_cost_what_the_whole_is_worth
     assert [units.share_within(hall)[whole] for hall in (0, 1)] == [0.5, 0.5]
     assert units.value[whole] == pytest.approx(2)
     one_hall = Planner(snapshot, snapshot.now, [0]).solve({0: 0.0})
-    assert one_hall.run[free[0]] == one_hall.run[free[-1]]
+    assert one_hall.paused[whole] and not one_hall.run[free[[0, -1]]].any()
 
 
 @pytest.mark.parametrize("seed", range(2))
