@@ -50,7 +50,8 @@ where the whole old round took 37 ms in place of its usual 27. Two runs of nearl
 | readings kept by column; only vacant servers surveyed; switches and shifts copied on write | not timed alone. By line profile, 7.0 to 4.9 |
 | models of draws carried from look to look; means and estimates only for servers with news | 3.2 to 3.9. By line profile, 4.9 to 4.4 |
 
-Both steps kept the fingerprints of eight seeds. The target was 1.5 ms, and is missed. At 150,000 servers a look takes 29 ms, against a share of about 9.
+Both steps kept the fingerprints of eight seeds. The target was 1.5 ms, and is missed. At 150,000 servers a look took 29 and 38 ms in two runs, against a share of about 9.
+With every part of the leader rebuilt, a whole round at 12,000 took 17.0, 16.0 and 13.4 ms on seeds 1 to 3. The old leader, run at the same time beside each, took 27.1, 28.1 and 25.8.
 
 - To copy a structured array, numpy goes field by field: 0.8 ms for 0.9 MB. Columns take 0.1 ms.
 - Columns make each digest dearer, since a row is scattered into 18 arrays: by line profile, 0.46 to 0.65 ms between two rounds. That is outside the round, and is a real cost.
