@@ -16,7 +16,13 @@ from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import SUSTAINED, RampBook
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims
 from wattlease.control.ramp.headroom import RoomUnderLimits
-from wattlease.control.ramp.queue import RaiseQueue, as_claims, is_outgrown, line_up
+from wattlease.control.ramp.queue import (
+    RaiseQueue,
+    as_claims,
+    is_outgrown,
+    line_up,
+    waits_for_slices_to_end,
+)
 from wattlease.control.ramp.ripple import SiteRipple, Troughs
 from wattlease.control.ramp.saves import SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
@@ -85,6 +91,8 @@ class RampDesk:
             granted = raises[:0]
         else:
             free_w = NEVER if len(raises.servers) < LONG_QUEUE else self.book.free_w(snapshot.now)
+            if self.slices.can_end_slices(snapshot, ripple):
+                raises = raises[~waits_for_slices_to_end(raises, snapshot, ripple, wanted.first)]
             queue = line_up(raises, snapshot, ripple, wanted, free_w)
             granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
         if not self._capped_for_save[granted.servers].all():

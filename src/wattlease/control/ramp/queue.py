@@ -27,9 +27,7 @@ class RaiseQueue(NamedTuple):
 def line_up(
     raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises, free_w: float
 ) -> RaiseQueue:
-    """The raises that may go beside the slices, in an order that keeps the slices even."""
-    if len(raises.servers) and ripple.can_be_ended:
-        raises = raises[~_waits_for_slices_to_end(raises, snapshot, ripple, wanted.first)]
+    """The first of these raises, in an order that keeps the slices even."""
     # Slices must end somehow, unless a limit keeps others that they would leave uneven.
     needed = bool(wanted.first[raises.servers].any() or not wanted.slices_stay)
     releases = Releases(raises, snapshot)
@@ -70,7 +68,7 @@ def as_claims(
     )
 
 
-def _waits_for_slices_to_end(
+def waits_for_slices_to_end(
     raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, first: Mask
 ) -> Mask:
     """The raises that have no room beside the ripple, or that free a swing which has none.

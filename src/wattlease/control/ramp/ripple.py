@@ -6,6 +6,7 @@ end only by rises. So a rise that goes alone also has to choose a good moment of
 
 from collections import deque
 from functools import cached_property
+from math import ceil, sqrt
 
 import numpy as np
 
@@ -21,6 +22,9 @@ from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime
 
 BLUR_SIGMAS = 2.0
+STUCK_SIGMAS = 4.0
+MOST_SUSPECTS = 4
+"""Only on a small site does one server's pulse decide a moment, and few are silent there."""
 SECOND = round(1 / SLOT_S)
 A_ROUND = round(0.25 / SLOT_S)
 """In slots. The best stretch of a period is this long, so that a round falls within it."""
@@ -41,11 +45,6 @@ class SiteRipple:
         return self._snapshot.lasting_pulses(self._run)
 
     @cached_property
-    def can_be_ended(self) -> bool:
-        """Whether any server that can be reached is sliced."""
-        return bool((self.slicing & self._snapshot.responsive).any())
-
-    @cached_property
     def shapes_w(self) -> Floats:
         """A row for each shape that it may truly have, with the slices that are not known."""
         snapshot = self._snapshot
@@ -59,7 +58,8 @@ class SiteRipple:
 
     @cached_property
     def peak_w(self) -> float:
-        return float(self.shapes_w.max()) + self._blur_w if self.shapes_w.any() else 0.0
+        peak_w = float(self.shapes_w.max()) + self._blur_w if self.shapes_w.any() else 0.0
+        return peak_w + self._stuck_w
 
     def is_good_moment(self, one: Raises, needed: bool) -> bool:
         """Whether this raise, given now, fits beside each shape.
@@ -68,12 +68,14 @@ class SiteRipple:
         """
         snapshot = self._snapshot
         shapes_w = np.vstack([self.shapes_w, self.shapes_w + _unconfirmed_ripple_w(snapshot)])
-        if not shapes_w.any():
+        if not (shapes_w.any() or self._stuck_w):
             return True
         rise_w = float(one.quick_w[0] + one.slow_w[0])
         # No slice that it ends is taller than its server's peak.
-        if np.ptp(shapes_w) + rise_w + snapshot.inventory.peak_w[one.servers[0]] <= self._room_w:
+        most_w = np.ptp(shapes_w) + self._stuck_w + snapshot.inventory.peak_w[one.servers[0]]
+        if most_w + rise_w <= self._room_w:
             return True
+        shapes_w = np.vstack([shapes_w, *(shapes_w + each_w for each_w in self._suspects_w)])
         resumed = np.zeros(snapshot.inventory.count, bool)
         resumed[one.servers] = ~snapshot.run[one.servers]
         ended_w = _ripple_of_w(snapshot, resumed, snapshot.cap_w)
@@ -87,6 +89,30 @@ class SiteRipple:
             return np.zeros(len(steps_w), bool)
         rises_w = np.max([_steepest_w(x, x, self._snapshot) for x in self.shapes_w], axis=0)
         return steps_w > self._room_w - _best_w(rises_w)
+
+    @cached_property
+    def _suspects(self) -> Ints:
+        """The silent servers that would slice their own jobs if their caps were stuck."""
+        snapshot, draws = self._snapshot, self._snapshot.draws
+        at = np.flatnonzero(snapshot.silent & snapshot.top_run & draws.sliced)
+        at = at[draws.high_w[at] > snapshot.inventory.safe_cap_w[at]]
+        return at[np.lexsort((draws.rest_w[at] - draws.high_w[at], ~draws.capless[at]))]
+
+    @cached_property
+    def _stuck_w(self) -> float:
+        """The pulses of as many of those as may be stuck. The known and the tallest count."""
+        at, draws = self._suspects, self._snapshot.draws
+        expected = len(at) * self._snapshot.ratings.cap_stuck_share
+        at = at[: draws.capless[at].sum() + ceil(expected + STUCK_SIGMAS * sqrt(expected))]
+        return float((draws.high_w[at] - draws.rest_w[at]).sum())
+
+    @property
+    def _suspects_w(self) -> Floats:
+        """A row for each of the first few, with the ripple that it would make."""
+        at = self._suspects[: MOST_SUSPECTS * bool(self._stuck_w)]
+        draws = self._snapshot.draws[at]
+        rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+        return rated.pulses(Groups(np.arange(len(at))), draws.high_w, draws.sliced).each_w()
 
     @cached_property
     def _room_w(self) -> float:

@@ -81,7 +81,7 @@ class SaveClaims:
         book, now, new = self._book, snapshot.now, ~self._unbegun[heads]
         new &= not ((self._owed_s or book.is_held_up_by_overdue(now)) and self._are_brief(snapshot))
         new &= not book.is_outranked(Priority.ORDINARY, now)
-        new &= pressing | (book.free_w(now) >= SHARE * book.room_w)
+        new &= pressing | (book.free_w(now) >= SHARE * book.room_w and not book.has_waits(now))
         self._claim(heads[new], snapshot, pressing[new] | (not raises_wait))
         return self._begin(heads, snapshot)
 

@@ -59,6 +59,11 @@ class SliceKeeper:
         live = (readings["phase"] > Phase.READY) & (readings["phase"] < Phase.DONE)
         return bool((paused & live & (readings["token"] == token)).any())
 
+    def can_end_slices(self, snapshot: SiteSnapshot, ripple: SiteRipple) -> bool:
+        """Whether an order is left to give that would end any. A stop may never be confirmed."""
+        slicing = ripple.slicing & snapshot.responsive
+        return bool((slicing & (self._may_stop != snapshot.allocations.token)).any())
+
     def act(
         self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
     ) -> tuple[bool, ShiftOrders | None]:
