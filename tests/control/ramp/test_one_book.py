@@ -72,3 +72,40 @@ def test_gangs_whose_ranks_wait_for_each_other_are_launched_within_the_limit(lim
     live.wait(40)
     assert physics.running.sum() == 22
     assert steepest_w(live, 0) <= limit_w
+
+
+def test_a_large_gang_that_keeps_the_pace_of_its_slowest_server_is_uncapped_within_the_limit():
+    jobs = (JobGroup("work", 1, nodes=20, pausable=False, checkpoint_every_s=1e6),)
+    live = LiveSite(20, jobs=jobs, layout={"ramp_mw_per_s": 0.01})
+    physics, step = live.cluster.plant.physics, live.cluster.plant.physics.evaluate
+    end_s = live.seconds(live.take_offer("e", 10, hold_s=2).end)
+    live.wait(11)
+
+    def in_step(*given):
+        draw_w, speed = step(*given)
+        return np.full_like(draw_w, draw_w.min()), speed
+
+    physics.evaluate = in_step
+    live.wait(30)
+    assert live.power_mw() * 1e6 == pytest.approx(20 * WORK.busy_w)
+    assert steepest_w(live, end_s) <= 10_000
+
+
+def test_a_gang_that_was_frozen_to_measure_its_stop_comes_back_within_the_limit():
+    live = LiveSite(6, jobs=(JobGroup("work", 1),), layout={"ramp_mw_per_s": 0.0125})
+    live.submit("gang", servers=3, pause="freeze")
+    physics, step, froze = live.cluster.plant.physics, live.cluster.plant.physics.evaluate, []
+    while physics.running.sum() < 4:
+        live.wait(0.05)
+    gang = live.leader.allocations.servers_of[2]
+
+    def with_waiting_ranks(*given):
+        draw_w, speed = step(*given)
+        draw_w[gang] = draw_w[gang].min()
+        froze.append(not physics.running[gang].any())
+        return draw_w, speed
+
+    physics.evaluate = with_waiting_ranks
+    live.settle(at_least_s=30)
+    assert any(froze) and physics.running[gang].all()
+    assert steepest_w(live, 0) <= 12_500

@@ -19,6 +19,8 @@ MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
 SMALL = 0.1
 """Of the ramp limit. Raises of this size waste little of it, though each is granted whole."""
+LEAST_STRIDE_W = 5.0
+"""Caps that differ by a watt count as the same."""
 
 
 @dataclass
@@ -63,6 +65,7 @@ def wanted_raises(
     raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan))
     step_w = raises.cap_w - snapshot.cap_w[at]
     worthwhile = (step_w > 1) & _is_worth_an_order(snapshot, plan, fine, at, step_w)
+    worthwhile |= step_w > _stride_w(snapshot, at) - 1
     chosen = np.flatnonzero(worthwhile | ~snapshot.run[at])
     row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
     # A gang gains nothing until all its servers have risen, so they go together.
@@ -125,6 +128,8 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
     # Only a reading from after that shows whether the job has come to want more.
     above = _is_settled(snapshot, at) & snapshot.verified[at] & (from_w >= most_w - 1)
     step_w = select(above, goal_w, between(most_w, from_w, np.maximum(goal_w, from_w)))
+    furthest_w = from_w + _stride_w(snapshot, at)
+    step_w = select(np.minimum(step_w, most_w) > furthest_w, furthest_w, step_w)
     # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
     cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
     was_w, level_w = (
@@ -140,6 +145,16 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
         quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
         was_w = select(resumes, draws.stopped_w(from_w), was_w)
     return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
+
+
+def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
+    """The most that each one's cap may rise at a time, so that its whole gang's rise fits the ramp.
+
+    A gang runs at the pace of its slowest server. If some of its caps were lifted all the way
+    before the others, all those servers would rise together with the last.
+    """
+    size = snapshot.units.size[snapshot.units.row[at]].astype(np.float32)
+    return np.maximum(ramp_limit.step_beside_w(snapshot.inventory.site, 0) / size, LEAST_STRIDE_W)
 
 
 def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:

@@ -196,7 +196,10 @@ def _hold_for_measuring(given: PlanInput, shed: Shed) -> Mask:
     """
     view, uncapped = given.view, given.carried.uncapped
     if uncapped.any():
-        step_w = view.draws.high_w * MISJUDGED - view.draws.rest_w
+        # Its ranks wait for each other, so the whole job comes back in one step.
+        step_w = view.units.spread(
+            view.units.sum(view.draws.high_w * MISJUDGED - view.draws.rest_w)
+        )
         uncapped = uncapped & ~view.run & (step_w < given.largest_rise_w) & (not given.limits)
     shed.cap(given.timing)
     shed.stop(given.measuring)

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
-from tests.known.marks import known, require
+from tests.known.marks import require
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -22,6 +22,5 @@ def steepest_share(limit_w):
 
 @pytest.mark.full
 @pytest.mark.virtual
-@known("no room is kept for the pulses of a silent server that slices its job as its cap is stuck")
 def test_the_ramp_limit_holds_beside_a_cut_off_server_whose_cap_is_stuck():
     assert max(map(steepest_share, (8_200, 11_700, 12_000, 15_000))) <= 1
