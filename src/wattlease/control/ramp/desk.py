@@ -63,6 +63,7 @@ class RampDesk:
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
+        self._ratings = inventory.ratings
         self._capped_for_save = np.zeros(inventory.count, bool)
         """Its cap is down only for a save, which is no sign that the site is held back."""
         self.waiting = True
@@ -167,6 +168,8 @@ class RampDesk:
     def _narrow_answered(self, snapshot: SiteSnapshot) -> None:
         """A raise began before the report that acknowledges it, so later windows are rid of it."""
         standing, unanswered = snapshot.envelope.standing, []
+        if snapshot.ratings != self._ratings:  # What was booked by the old ones stays as it is.
+            self._ratings, self._unanswered = snapshot.ratings, []
         for claims, servers in self._unanswered:
             open_ = standing.rising[servers]
             if not open_.all():
