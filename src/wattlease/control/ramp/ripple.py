@@ -111,7 +111,7 @@ class SiteRipple:
         """A row for each of the first few, with the ripple that it would make."""
         at = self._suspects[: MOST_SUSPECTS * bool(self._stuck_w)]
         draws = self._snapshot.draws[at]
-        rated = replace(draws, stop=StopCurve(*np.zeros_like(draws.stop)))
+        rated = draws.as_rated
         return rated.pulses(Groups(np.arange(len(at))), draws.high_w, draws.sliced).each_w()
 
     @cached_property
