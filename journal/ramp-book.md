@@ -64,7 +64,8 @@ whether readings caught them part of the way.
 | A gang was launched in parts, and its last rank claimed only for itself. | 1.26 and more | The last rank claims for all, as for a resume. No launch is split while a save has a claim. |
 | A cut-off server with a stuck cap sliced its own job. | 1.12 | The ripple claims the pulses of as many as may be stuck, and a lone rise is timed against them. |
 | A cap was lifted for free on a reading from before it had settled, though its job had grown. | 1.02; 1.30 at the new pace | Only a later reading counts. |
-| A large gang's caps were lifted server by server, and would rise together with the last. | by arithmetic, any | No cap moves further than the limit over the gang's size. |
+| A large gang's caps were lifted server by server, and would rise together with the last. | 1.41 | No cap moves further than the limit over the gang's size. |
+| A gang that was frozen to measure its stop came back uncapped, since only one server's step was weighed. | 1.19 | The whole gang's is. |
 | A new leader forgot saves in flight, and the steps of stray load. | 1.11 with the first rule alone | The first are rebuilt from readings and the log. The second are logged. |
 
 **Capping before every save that did not fit beside the widest swing** was the first rule. On a site whose swing is 83% of the limit it capped nearly every job, to no end, since the lowest cap did not fit either.

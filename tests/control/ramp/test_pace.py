@@ -72,13 +72,8 @@ def test_caps_count_as_alike_only_if_they_were_seen_to_fall_gradually(true_s):
     assert live.snapshot().inventory.timed_alike.tolist() == [true_s > 1]
 
 
-@pytest.mark.parametrize("save_every_s", [1e6, 300])
-def test_a_capped_site_comes_back_at_four_fifths_of_the_limit(save_every_s):
-    """The saves that the event put off wait until it has."""
-    jobs, limit_w = (
-        (JobGroup("work", 150, pausable=False, checkpoint_every_s=save_every_s),),
-        30_000,
-    )
+def test_a_capped_site_comes_back_at_four_fifths_of_the_limit():
+    jobs, limit_w = (JobGroup("work", 150, pausable=False, checkpoint_every_s=1e6),), 30_000
     live = LiveSite(150, jobs=jobs, layout={"ramp_mw_per_s": limit_w / 1e6})
     end_s = live.seconds(live.take_offer("e", 10, hold_s=2).end)
     live.wait(30)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.control.power.test_ramp import steepest_w
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.ramp.claims import Cause, Priority
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -63,3 +64,12 @@ def test_a_gang_whose_caps_do_nothing_still_saves():
     live.send(api.CheckpointJob(live.cluster.genesis.running[0].id))
     live.wait(15)
     assert live.leader.ledger.state.jobs[1].checkpoint.number > last
+
+
+@pytest.mark.parametrize(("waits", "pressing", "begins"), [(0, 0, 1), (1, 0, 0), (1, 1, 1)])
+def test_a_routine_save_takes_no_room_that_a_raise_is_waiting_for(waits, pressing, begins):
+    live = LiveSite(2, jobs=(JobGroup("work", 2, checkpoint_every_s=1e6),))
+    ramp, view = live.leader.ramp, live.snapshot()
+    if waits:
+        ramp.book.note_wait(Cause.RAISE, Priority.ORDINARY, view.now)
+    assert len(ramp.claim_saves(view.units.heads[:1], view, np.array([pressing], bool))) == begins
