@@ -36,6 +36,8 @@ class HallHolds:
         self._limited_at = np.full(inventory.halls, now)
         self._busy_at = self._limited_at.copy()
         self._last_held_token = ledger.state.last_token
+        self.recovering = False
+        """Some hall is no longer limited, and is not yet back."""
         self._take_over(now)
 
     def mark(
@@ -54,7 +56,8 @@ class HallHolds:
         if limited.any():
             self._last_held_token = self._ledger.state.last_token
             self._limited_at[limited] = self._busy_at[limited] = now
-        if (history.held & ~limited).any():
+        self.recovering = bool((history.held & ~limited).any())
+        if self.recovering:
             self._busy_at[self._coming_back(snapshot, waiting_w)] = now
         unsettled = now - self._busy_at <= self._settle_s
         history.held = limited | (

@@ -7,6 +7,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.decisions import Decisions
 from wattlease.control.load.keeper import LoadKeeper
+from wattlease.control.metering.cadence import SampleCadence
 from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.holds import HallHolds
@@ -25,7 +26,7 @@ from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
-IDLE_WORK_S = 1.0
+IDLE_WORK_S = 0.75
 """How often jobs' speeds are worked out while no event is being traced."""
 
 
@@ -63,7 +64,8 @@ class PowerRecorder:
             self.history,
             self.loads,
         )
-        self._worked_at = LONG_AGO
+        self._worked_at, self._cadence = LONG_AGO, SampleCadence()
+        self._overcount_j: Floats | float = 0.0
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -78,21 +80,31 @@ class PowerRecorder:
         self.work_share = self.history.work_share
         self._untraced = False
 
-    def sample(self, snapshot: SiteSnapshot, overcount_j: Floats) -> bool:
-        """True if that completes a second. Earlier ones had `overcount_j` too much in each hall."""
+    def sample(self, snapshot: SiteSnapshot, overcount_j: Floats, for_answer: bool) -> bool:
+        """True if a second is complete. Earlier samples had `overcount_j` too much in each hall."""
+        history = self.history
+        self.loads.advance(snapshot, history.held)
+        if history.held.any() or self.recorder.busy:
+            self.recorder.note_exits(snapshot.now)
+        self._overcount_j = self._overcount_j + np.append(overcount_j, overcount_j.sum())
+        whole = history.close_second(snapshot.calendar_s)
+        # A recovery is timed to a part of a second, and a site meter is checked against each round.
+        closely = self.holds.recovering or self.inventory.site_metered
+        if self._cadence.takes(snapshot, anyway=for_answer or closely):
+            self._add_sample(snapshot)
+        self._untraced |= whole
+        return whole
+
+    def _add_sample(self, snapshot: SiteSnapshot) -> None:
         history, now = self.history, snapshot.now
         if history.held.any() or self.recorder.busy or now - self._worked_at >= IDLE_WORK_S:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        self.loads.advance(snapshot, history.held)
-        if history.is_free.any() or self.ledger.state.format < LOADS_FROM_FORMAT:
-            history.load_w = self.loads.by_scope_w(snapshot, history.held)
+        history.load_w = self.loads.by_scope_w(snapshot, history.held)
         doubts_w = scope_doubts_w(snapshot) if history.is_free.any() else None
-        reading = self._sampler.take(snapshot, self.work_share)
-        whole = history.add(reading, doubts_w, np.append(overcount_j, overcount_j.sum()))
-        self._untraced |= whole
-        return whole
+        history.add(self._sampler.take(snapshot, self.work_share), doubts_w, self._overcount_j)
+        self._overcount_j = 0.0
 
     def trace(self, now: LeaseTime) -> None:
         """Each round, and never while a request waits: log what the open events have seen."""
