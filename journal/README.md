@@ -76,6 +76,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones.
 - [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
 - [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short.
+- [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.
+- [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.

@@ -1,0 +1,48 @@
+# One table of loads
+
+**Problem.** "What would this scope draw if we let it go?" had several answers. The main one was the jobs' declared draws with six corrections on top, which rewrote past readings, and was settled against a second estimate.
+It reached followers unacknowledged, at 6 bytes a server each second (0.9 MB a second at 150,000), and was lost if all controllers restarted. A new job counted at its declared draw.
+
+**The rule.** Each server has one figure, from readings. A reading gives an interval for its job's mean: closed if the job runs freely, open upward if it is capped. The figure moves only as far as it must to lie in it.
+Each free reading is stored with the table's sum at that moment. The fall is the lesser of the baseline and that stored sum, less the sum now.
+
+| choice | other options, and why not |
+| --- | --- |
+| An interval for each reading | A mean of ten readings follows a slow swing up and down, which is why the old code needed its second estimate. It also took 20 columns |
+| A figure for each server, logged for each job and hall | One for each unit needs rules for units that span halls, or give up some servers |
+| The fall is between two sums of the table | The baseline less today's sum has the meters' noise, checkpoints and the site's overhead in it. It remains for seconds in which no leader kept a table |
+| Rows are found by comparing the table with the ledger every 2 s | Dirty flags must be right across dropped entries and changes of leader |
+| Rows are logged only during a hold, 5,000 an entry | To log always would close the gap below, at the price of writes on an idle site for ever |
+
+These were settled by reasoning. Only the chosen design was built.
+
+## Against the plant
+
+The oracle was written first, and run on both leaders with the same 80 seeds: 40 plain, and 40 with a new leader every few seconds. They ran apart, and not side by side in one leader.
+
+| | old | new |
+| --- | --- | --- |
+| mean error of the load that a site's drop counts from, plain | 1.2% | 0.7% |
+| the same with new leaders | 3.7% | 0.8% |
+| the worst second too high | 51% | 13% |
+| the worst second too low | 13% | 30% |
+
+Take these as rough. The rest of the leader changed between the runs, and the measure of the truth gained jobs that are placed and not yet launched. One long run can move a mean: three sweeps of the new code gave 0.6 to 0.9%, and 0.6 to 1.5%.
+The 13% is a true baseline that was read at the top of a slow swing, on ten servers.
+
+## What failed
+
+| what I built first | what showed it | now |
+| --- | --- | --- |
+| A job counts as nothing until it is read | jobs that replace others in an event, and are held back, all read as gone | they count like the rest of their workload, if any has been read |
+| A new leader trusts its first readings | a server that had just been resumed read as lighter | for 3.5 s a reading is only a lower bound |
+| Stray load ends only on a verified reading | trims kept its server unverified | a fall to a quarter counts at once |
+| The site's overhead is taken from the baseline first | an overhead that was measured too high hid a fall | only where no sum was stored |
+| A baseline under 12 s old has no fall, as before | jobs that ended in a hold's first 2 s stayed in it. That was half of the known bug | any hold counts |
+| The oracle knows only jobs that the plant runs | most of its first findings were jobs on their way into a hall | it counts those, and leaves a baseline its checkpoints and swings |
+
+The known test asked for a new job's true draw in the instant that it was placed, which nothing can know. It now asks that a drop never counts on more than the truth, and on the truth once the job has been read.
+
+**Size.** I expected 550 fewer lines, and the code is about 300 longer: logging the table and speaking to 0.4.0 cost more than the corrections did.
+
+**The drill's checker** rejected right baselines twice over. It took a server to be back when its boot began, and did not see that moving jobs ahead of an event's start holds a hall.
