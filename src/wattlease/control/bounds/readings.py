@@ -47,7 +47,7 @@ def witnessed(view: SiteSnapshot, limited: Collection[int]) -> Witnessed:
 def unmeasured_scopes(view: SiteSnapshot) -> Mask:
     """By scope: too few of its servers have just been read, or are known to be off or booting."""
     inventory, envelope = view.inventory, view.envelope
-    known = _fresh(view) | view.off | view.allocations.asleep
+    known = freshly_heard(view) | view.off | view.allocations.asleep
     too_few = inventory.by_scope(known) < LEAST_READ * inventory.sizes
     if not envelope.server_table.switches.any_read and envelope.dark.any():
         # One that the last leader kept off may have booted during the failover.
@@ -69,7 +69,7 @@ class AsRead(NamedTuple):
 class ReadTerms(ServerTerms):
     def __init__(self, view: SiteSnapshot, limited: Collection[int]) -> None:
         envelope = view.envelope
-        self.view, self._limited, self._fresh = view, limited, _fresh(view)
+        self.view, self._limited, self._fresh = view, limited, freshly_heard(view)
         self._acknowledged = ACKNOWLEDGED.terms(view, view.now)
         self._read = envelope.metered & self._fresh
         self._read &= ~envelope.standing.rising & ~envelope.changes.frozen
@@ -124,7 +124,7 @@ class ReadTerms(ServerTerms):
         return np.minimum(least_w, most_w), most_w
 
 
-def _fresh(view: SiteSnapshot) -> Mask:
+def freshly_heard(view: SiteSnapshot) -> Mask:
     timing = view.inventory.site.timing
     age_s = FRESH_RENEWALS * timing.renew_s + timing.relay_s
     return view.responsive & (view.envelope.standing.heard > view.now - age_s)
