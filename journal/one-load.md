@@ -40,6 +40,7 @@ The 13% is a true baseline that was read at the top of a slow swing, on ten serv
 | The site's overhead is taken from the baseline first | an overhead that was measured too high hid a fall | only where no sum was stored |
 | A baseline under 12 s old has no fall, as before | jobs that ended in a hold's first 2 s stayed in it. That was half of the known bug | any hold counts |
 | The oracle knows only jobs that the plant runs | most of its first findings were jobs on their way into a hall | it counts those, and leaves a baseline its checkpoints and swings |
+| The oracle knows nothing of fans, or of jobs that ended unheard before a baseline | two stored runs, in which the leader was right | it allows the fans' share, and the baseline's stated range |
 
 The known test asked for a new job's true draw in the instant that it was placed, which nothing can know. It now asks that a drop never counts on more than the truth, and on the truth once the job has been read.
 

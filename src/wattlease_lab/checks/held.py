@@ -26,6 +26,8 @@ _DESCENT_S = 3.0
 _HALF_DESCENT_S = 0.5
 _CRASH_LOGGED_S = 0.5
 """How far a crash's line may be from the sample that first shows it."""
+_SAVE_S = 10.0
+"""No line shows when a save begins. It is taken to be at most this long before its job stops."""
 _PLATEAU_S = 3
 _SETTLE_S = 3.0
 _WORK_RISE = 0.0005
@@ -90,10 +92,22 @@ def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tu
     high = np.flatnonzero(before_due.power_w(event.sent.part) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
     earliest_s = min(event.sent.start_s, _first_off_s(record, event, half_way_s) - _DESCENT_S)
-    stops = (x for x in record.lines(InstanceStop) if x.why in ("moved", "parked"))
-    if any(sent_s < stop.t_s < event.sent.start_s for stop in stops):
-        earliest_s = sent_s  # Such a job stood still from when its save began, which no line shows.
+    earliest_s = min(earliest_s, _first_save_to_leave_s(record, event))
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
+
+
+def _first_save_to_leave_s(record: DrillRecord, event: Exchange) -> float:
+    """When a job may have begun to save, whose leaving before the start lowered the scope."""
+    meter, sent = record.meter, event.sent
+    for stop in record.lines(InstanceStop):
+        if stop.why in ("moved", "parked") and sent.t_s < stop.t_s < sent.start_s:
+            began_s = max(sent.t_s, stop.t_s - _SAVE_S)
+            before_w, after_w = np.interp(
+                [began_s, stop.t_s + 1], meter.t_s, meter.power_w(sent.part)
+            )
+            if after_w < before_w:
+                return began_s
+    return inf
 
 
 def _first_off_s(record: DrillRecord, event: Exchange, half_way_s: float) -> float:

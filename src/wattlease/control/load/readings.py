@@ -76,7 +76,9 @@ def after_readings(
 
 def _at_work(snapshot: SiteSnapshot) -> Mask:
     """The servers whose readings are of a running job, and hold no writing of a checkpoint."""
-    running = snapshot.current & (snapshot.phase == Phase.RUNNING) & snapshot.running & snapshot.run
+    running = (
+        snapshot.current & (snapshot.phase == Phase.RUNNING.value) & snapshot.running & snapshot.run
+    )
     busy = (running & snapshot.staying) | snapshot.allocations.unregistered
     return busy & snapshot.controlled & snapshot.verified
 

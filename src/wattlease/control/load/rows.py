@@ -80,12 +80,13 @@ def _sent_away_w(vacated: Keyed, inventory: Inventory, jobs: Jobs) -> dict[Home,
 
 
 def _parked_w(snapshot: SiteSnapshot) -> dict[Home, float]:
-    """Parked jobs at their workloads' usual draw. A leader of the last release logged no rows."""
+    """For parked jobs that have no row: their workloads' usual draw, where meters have shown it."""
     inventory, parked_w = snapshot.inventory, {}
+    measured = snapshot.profiles.busy_w != snapshot.profiles.declared_w
     for job in snapshot.allocations.interrupted.values():
         server = inventory.site.index_of.get(job.servers[0])
-        workload = inventory.workload_index.get(job.spec.workload)
-        if job.state == "parked" and server is not None and workload is not None:
+        workload = inventory.workload_index.get(job.spec.workload, -1)
+        if job.state == "parked" and server is not None and measured[workload]:
             busy_w = min(snapshot.profiles.busy_w[workload], inventory.peak_w[server])
             home = Home(job.number, int(inventory.hall[server]))
             parked_w[home] = job.spec.servers * float(busy_w - inventory.idle_w[server])

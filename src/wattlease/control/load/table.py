@@ -47,7 +47,7 @@ class LoadTable:
         """For each hall, and then for the site. Servers that we have switched off count as on."""
         inventory, allocations = snapshot.inventory, snapshot.allocations
         each_w = inventory.idle_w + self.load_w
-        done = (snapshot.phase == Phase.DONE) & snapshot.current & ~allocations.leaving
+        done = (snapshot.phase == Phase.DONE.value) & snapshot.current & ~allocations.leaving
         crashed = snapshot.off & ~allocations.asleep
         each_w[done], each_w[crashed] = inventory.idle_w[done], inventory.off_w[crashed]
         totals_w, in_the_site = inventory.by_scope(each_w), self._placed_again()

@@ -40,7 +40,8 @@ class _Rank(NamedTuple):
 
 
 class LoadOracle:
-    def __init__(self, site: Site, plant: Plant) -> None:
+    def __init__(self, site: Site, plant: Plant, fans_share: float) -> None:
+        self._fans_share = fans_share
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
         self._seen_s = -np.inf
@@ -93,7 +94,14 @@ class LoadOracle:
         gone_w = inventory.total(inventory.idle_w * snapshot.off, scope) + sum(
             x.high_w for x in ranks
         )
-        gone_w -= sum(x.drawn_w if unlogged else x.low_w for x in staying)
+        gone_w -= sum(
+            x.drawn_w * (x.last_s == self._seen_s) if unlogged else x.low_w for x in staying
+        )
+        # Fans truly draw less for a while after a job has stood still.
+        gone_w += self._fans_share * baseline_w
+        # A job may have ended on a silent server before the baseline, which then had it as a guess.
+        if range_w := leader.baselines.range_w(snapshot, scope, baseline_w):
+            gone_w += baseline_w - range_w[0]
         fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
