@@ -8,7 +8,14 @@ import pytest
 from tests.ledger.test_ledger import NOON, apply
 from tests.ledger.test_verdicts import accepted, guessed, read, watched
 from wattlease.ledger.records import Point, State
-from wattlease.ledger.seconds import ROW, extended, page_of_seconds, shortened
+from wattlease.ledger.seconds import (
+    ROW,
+    extended,
+    packed_seconds,
+    page_of_seconds,
+    sealed,
+    shortened,
+)
 from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.ledger.traces import LASTING_RUNS, MAX_POINTS, RUNS_A_POINT, drop_trace
 from wattlease.model.seconds import SecondsRun
@@ -61,8 +68,8 @@ def test_joined_runs_bound_every_second_and_claim_nothing_of_a_gap(most_rows):
     power_w = {s: int(rng.integers(50, 150)) for s in range(1000) if rng.random() > 0.02}
     points = [Point(s + 0.5, w, 0, 1, w - 1, w + 1) for s, w in power_w.items()]
     event = logged([])
-    event.seconds = shortened(extended(b"", NOON_S, points), most_rows)
-    assert len(event.seconds) <= most_rows * ROW.itemsize
+    event.seconds = sealed(shortened(extended(b"", NOON_S, points), most_rows))
+    assert len(packed_seconds(event)) <= most_rows * ROW.itemsize
     run_of = {x.first_s - NOON_S + n: x for x in all_runs(event) for n in range(x.count)}
     assert run_of.keys() >= power_w.keys()
     for second, run in run_of.items():

@@ -5,6 +5,7 @@ joined into one row, with the lower of their lows and the higher of their highs.
 an event of any length take bounded room, and stay true of every second.
 """
 
+import zlib
 from math import floor, inf
 
 import numpy as np
@@ -40,9 +41,22 @@ def shortened(packed: bytes, most_rows: int) -> bytes:
     return packed
 
 
+def sealed(packed: bytes) -> bytes:
+    """Compressed, as a closed event has them. Like bytes of all rows go together."""
+    columns = np.frombuffer(packed, np.uint8).reshape(-1, ROW.itemsize).T
+    return zlib.compress(columns.tobytes(), level=1) if packed else b""
+
+
+def packed_seconds(event: EventRecord) -> bytes:
+    if not (event.closed and event.seconds):
+        return event.seconds
+    columns = np.frombuffer(zlib.decompress(event.seconds), np.uint8).reshape(ROW.itemsize, -1)
+    return columns.T.tobytes()
+
+
 def page_of_seconds(event: EventRecord, since_s: int) -> EventSeconds:
     """The first run may begin before `since_s`, if it reaches past that."""
-    rows = np.frombuffer(event.seconds, ROW)
+    rows = np.frombuffer(packed_seconds(event), ROW)
     rows = rows[_ends_s(rows) > since_s]
     runs = [
         SecondsRun(first_s, count, low_w, likely_w, None if high_w == inf else high_w)
