@@ -14,7 +14,7 @@
 Those sizes are arithmetic. A joined row has the lower low and the higher high, so it can turn `kept` or `missed` into `unknown` and not the reverse. The pairs that widen least are joined first.
 That one rule keeps a window's edges, its gaps and its worst second sharp, for which the trace's thinning needs three. In a test, one second's excess is still a row of its own after ten hours.
 
-A test of a year's ledger then went over its 15 MB, so a closed event's rows are compressed: to 8 bytes a second, on random power about 32 MW.
+A test of a year's ledger then went over its 15 MB, so a closed event's rows are compressed: to 8 bytes a second, on random power about 32 MW. That test's power is constant, which flatters it: real seconds would add about 1.4 MB to its 14.
 
 The judge bridges a gap of up to 5 s. Two sites' failovers in a row would make a gap of 8 s in the sum, so each site's gaps are bridged before they are added.
 
