@@ -1,5 +1,7 @@
 """Keeping the table of loads up to date, and the log up to date with the table."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
@@ -32,6 +34,15 @@ class LoadKeeper:
     def by_scope_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
         """What each hall's servers, and then the site's, would draw with nothing held back."""
         return self._following(snapshot, held).by_scope_w(snapshot)
+
+    def in_baseline_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
+        """The same, but that jobs which have yet to be read count as a baseline now counts them.
+
+        A fall is measured from this sum, so a job that it lacked could end unnoticed.
+        """
+        table = self._following(snapshot, held)
+        unread_w = (snapshot.estimate_w - self._inventory.idle_w) * (snapshot.has_job & ~table.read)
+        return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
 
     def beyond_idle_w(self, servers: Ints) -> Floats | float:
         return 0.0 if self._table is None else self._table.load_w[servers]

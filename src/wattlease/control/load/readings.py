@@ -63,8 +63,7 @@ def after_readings(
     load_w[outgrown] = low_w[outgrown]
     # One that is right at its cap, or has never been let run, wants more than it has shown.
     stifled = outgrown & (snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w)
-    if held.any():
-        stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
+    stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
     if len(at := np.flatnonzero(stifled & ~stray)):
         load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
     load_w *= ~stray | snapshot.allocations.unregistered | snapshot.silent

@@ -101,7 +101,7 @@ class PowerRecorder:
             progress = self.throughput.measure(snapshot)
             self.work_share, self._worked_at = progress.work_share, now
             self.recorder.note(progress, now)
-        history.load_w = self.loads.by_scope_w(snapshot, history.held)
+        history.load_w = self.loads.in_baseline_w(snapshot, history.held)
         doubts_w = scope_doubts_w(snapshot) if history.is_free.any() else None
         history.add(self._sampler.take(snapshot, self.work_share), doubts_w, self._overcount_j)
         self._overcount_j = 0.0

@@ -34,7 +34,6 @@ class _Rank(NamedTuple):
     server: int
     high_w: float
     low_w: float
-    drawn_w: float
     first_s: float
     last_s: float
 
@@ -45,8 +44,8 @@ class LoadOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
         self._seen_s = -np.inf
-        self._terms_s: dict[int, float] = {}
-        """When each leader was first seen."""
+        self._terms_s: dict[int, tuple[float, float]] = {}
+        """When each leader took office, and when it was last seen."""
         self.findings: list[Finding] = []
         """The first breach."""
 
@@ -54,7 +53,7 @@ class LoadOracle:
         """`beyond_w` is what the site truly draws beside its servers."""
         if now_s < self._seen_s + EVERY_S or snapshot.inventory.names != self._names:
             return
-        self._terms_s.setdefault(leader.term, now_s)
+        self._terms_s[leader.term] = now_s - (snapshot.now - leader.server_table.since), now_s
         self._follow_plant(now_s, snapshot.inventory.idle_w)
         for scope in (*range(snapshot.inventory.halls), WHOLE_SITE):
             for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
@@ -65,7 +64,7 @@ class LoadOracle:
         for server in np.flatnonzero(load.jobs).tolist():
             job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
             first_s = known.first_s if (known := self._ranks.get((job, server))) else now_s
-            watts = high_w, 2 * mean_w - high_w, 2 * mean_w - high_w - load.lacking_w[server]
+            watts = high_w, 2 * mean_w - high_w
             self._ranks[job, server] = _Rank(job, server, *watts, first_s, now_s)
 
     def _check(
@@ -80,33 +79,47 @@ class LoadOracle:
         ranks = [
             x for x in self._ranks.values() if inside[x.server] and x.last_s > since_s - NEWS_S
         ]
-        held_s = self._seen_s - (at_s - periods[-1].until.timestamp())
+        edges = [edge for period in periods for edge in (period.since, period.until)][1:]
+        *_, held_s = edges_s = [self._seen_s - (at_s - edge.timestamp()) for edge in edges]
         # A baseline is what the meter read, so its checkpoints and its swings stay in it.
         throughout = (x for x in ranks if x.first_s <= since_s and held_s <= x.last_s)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
         rest_w = max(rest_w, baseline_w - sum(x.high_w + x.low_w for x in throughout) / 2)
         left_w = rest_w + self._unlaunched_w(snapshot, scope)
         left_w += sum(x.high_w for x in ranks if self._may_count(x, leader, snapshot))
-        # A leader that falls as a hold begins may not log what its jobs drew before that.
-        unlogged = any(abs(each_s - held_s) < NEWS_S for each_s in self._terms_s.values())
-        unlogged |= leader.ledger.state.format < LOADS_FROM_FORMAT
-        staying = (x for x in ranks if self._must_count(x, leader))
-        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope) + sum(
-            x.high_w for x in ranks
-        )
-        gone_w -= sum(
-            x.drawn_w * (x.last_s == self._seen_s) if unlogged else x.low_w for x in staying
-        )
+        fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
+        if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
+            yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
+        gone_w = self._most_gone_w(leader, snapshot, scope, ranks, baseline_w)
+        if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(leader, edges_s):
+            yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
+
+    def _most_gone_w(
+        self,
+        leader: Leader,
+        snapshot: SiteSnapshot,
+        scope: int,
+        ranks: list[_Rank],
+        baseline_w: float,
+    ) -> float:
+        inventory = snapshot.inventory
+        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope)
+        gone_w += sum(x.high_w - x.low_w * self._must_count(x, leader) for x in ranks)
         # Fans truly draw less for a while after a job has stood still.
         gone_w += self._fans_share * baseline_w
         # A job may have ended on a silent server before the baseline, which then had it as a guess.
         if range_w := leader.baselines.range_w(snapshot, scope, baseline_w):
             gone_w += baseline_w - range_w[0]
-        fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
-        if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
-            yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
-        if fallen_w > gone_w + METER_SHARE * baseline_w:
-            yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
+        return gone_w
+
+    def _was_logged(self, leader: Leader, edges_s: list[float]) -> bool:
+        """A leader that falls as a hold begins or ends may leave no figures in the log.
+
+        Its successor must then count too little, since it cannot tell what has ended meanwhile.
+        """
+        changes_s = [each_s for term_s in self._terms_s.values() for each_s in term_s]
+        changed = any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
+        return not changed and leader.ledger.state.format >= LOADS_FROM_FORMAT
 
     def _unlaunched_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         """Of jobs that are placed and not yet in the plant: what they drew before, if they ran."""
@@ -126,6 +139,8 @@ class LoadOracle:
         return unheard or (job is not None and not job.finished)
 
     def _must_count(self, rank: _Rank, leader: Leader) -> bool:
-        job = leader.ledger.state.jobs.get(rank.job)
-        parked = job and job.state == "parked" and self._names[rank.server] in job.servers
-        return rank.last_s == self._seen_s or bool(parked)
+        """It runs or is parked there. A rank that the ledger has given up is no lasting load."""
+        runs, job = rank.last_s == self._seen_s, leader.ledger.state.jobs.get(rank.job)
+        if job is None or self._names[rank.server] not in job.servers:
+            return runs and rank.job < 0
+        return job.state == "parked" or (runs and job.placed)
