@@ -60,10 +60,12 @@ class LoadOracle:
                 self.findings = self.findings or [Finding("load", f"scope {scope}: {problem}")]
 
     def _follow_plant(self, now_s: float, idle_w: Floats) -> None:
+        before_s = self._seen_s
         self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.span_w()[1] - idle_w
         for server in np.flatnonzero(load.jobs).tolist():
             job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
-            first_s = known.first_s if (known := self._ranks.get((job, server))) else now_s
+            known = self._ranks.get((job, server))
+            first_s = known.first_s if known and known.last_s == before_s else now_s
             watts = high_w, 2 * mean_w - high_w
             self._ranks[job, server] = _Rank(job, server, *watts, first_s, now_s)
 
@@ -141,6 +143,7 @@ class LoadOracle:
     def _must_count(self, rank: _Rank, leader: Leader) -> bool:
         """It runs or is parked there. A rank that the ledger has given up is no lasting load."""
         runs, job = rank.last_s == self._seen_s, leader.ledger.state.jobs.get(rank.job)
+        runs &= rank.first_s < self._seen_s - NEWS_S  # No meter may have read it yet.
         if job is None or self._names[rank.server] not in job.servers:
             return runs and rank.job < 0
         return job.state == "parked" or (runs and job.placed)
