@@ -40,7 +40,8 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,
-  `PowerRecorder`, `Sampler`, `Throughput`, `Decisions`, `Outbox`   caches and plumbing
+  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`,
+  `Decisions`, `Outbox`   caches and plumbing
 """
 
 from collections.abc import Callable

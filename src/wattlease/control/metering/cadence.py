@@ -8,7 +8,7 @@ from math import floor
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.bounds.readings import freshly_heard
 from wattlease.control.servers.snapshot import SiteSnapshot
 
@@ -21,8 +21,8 @@ number of its servers that are being heard. No sample may vouch for a second tha
 
 class SampleCadence:
     def __init__(self) -> None:
-        self._second, self._seen = -NEVER, np.zeros(1)
-        self._asked_at = -NEVER
+        self._second = self._asked_at = -NEVER
+        self._seen: Floats = np.zeros(1)
 
     def takes(self, snapshot: SiteSnapshot, anyway: bool) -> bool:
         """Whether to sample this snapshot. If so, it counts as sampled."""

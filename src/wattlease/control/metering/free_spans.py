@@ -12,7 +12,7 @@ from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.loads import FreeSpan
 from wattlease.model.views import Period
 
-KEPT_SPANS = 1000
+KEPT_SPANS, KEPT_S = 1000, 200.0
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
@@ -29,7 +29,8 @@ class FreeMean(NamedTuple):
 
 class FreeSpans:
     def __init__(self) -> None:
-        self._spans = deque[FreeSpan](maxlen=KEPT_SPANS)
+        self._spans = deque[FreeSpan]()
+        self._covered_s = 0.0
 
     @property
     def last_s(self) -> float:
@@ -37,16 +38,20 @@ class FreeSpans:
 
     def append(self, span: FreeSpan) -> None:
         self._spans.append(span)
+        self._covered_s += span.length_s
+        while len(self._spans) > KEPT_SPANS or self._covered_s > KEPT_S:
+            self._covered_s -= self._spans.popleft().length_s
 
     def adopt(self, newest: list[FreeSpan]) -> None:
         """Take another controller's word from the first of these on. Older spans stay."""
         while self._spans and newest and self.last_s >= newest[0].end_s:
-            self._spans.pop()
-        self._spans.extend(newest)
+            self._covered_s -= self._spans.pop().length_s
+        for span in newest:
+            self.append(span)
 
     def forget_since(self, calendar_s: float) -> None:
         while len(self._spans) > 1 and self.last_s > calendar_s:
-            self._spans.pop()
+            self._covered_s -= self._spans.pop().length_s
 
     def newest(self, before_s: float = NEVER) -> list[FreeSpan]:
         """Oldest first, from a little over a baseline's worth before a calendar time."""
