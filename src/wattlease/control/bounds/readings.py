@@ -8,7 +8,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import ACKNOWLEDGED, confirmed
 from wattlease.control.bounds.allowances import meter_deviation
-from wattlease.control.bounds.bound import bound
+from wattlease.control.bounds.bound import Bound, bound
 from wattlease.control.bounds.terms import ServerTerms
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -37,11 +37,18 @@ def witnessed(view: SiteSnapshot, limited: Collection[int]) -> Witnessed:
         high_w = its.high_w
         if scope in limited:
             # What the orders allow stands, unless the readings show more than their noise explains.
-            ordered_w = ordered[scope].high_w - view.overhead_w * (scope == WHOLE_SITE)
             shown_w = its.levels_w + max(its.ripple_w - its.meters_w, 0.0)
-            high_w = max(min(high_w, ordered_w), shown_w)
+            high_w = max(_by_orders_w(view, ordered[scope], scope, high_w), shown_w)
         rows.append((its.low_w, its.likely_w, high_w))
     return Witnessed(*np.array(rows).T)
+
+
+def _by_orders_w(view: SiteSnapshot, ordered: Bound, scope: int, read_w: float) -> float:
+    """The most that orders allow the scope's servers, or `read_w` if that is less."""
+    rest_w = view.overhead_w * (scope == WHOLE_SITE)
+    if read_w <= ordered.mean_w + ordered.ripple_w - rest_w:
+        return read_w  # So the other allowances need not be worked out.
+    return min(ordered.high_w - rest_w, read_w)
 
 
 def unmeasured_scopes(view: SiteSnapshot) -> Mask:

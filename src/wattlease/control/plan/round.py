@@ -103,7 +103,7 @@ def plan(given: PlanInput) -> RoundPlan:
     if course.wanted:
         course = _with_probes(view, course, shed)
     for each in course.wanted:
-        if not shed.caps_can_land(each) and shed.excess_w(each) > 0:
+        if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(course.planner(), each)
     raises = wanted_raises(
         view, course.plan, _far_under(view, course, shed), first, parking.next_up

@@ -74,11 +74,14 @@ class Shed:
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w
 
+    def falls_short(self, levels: Levels) -> bool:
+        """Whether more must be ordered. Orders on their way can only lower what is confirmed."""
+        confirmed_w = confirmed(self._snapshot, levels.at)[levels.limit.scope].mean_w
+        return confirmed_w > levels.ceiling_w and self.excess_w(levels) > 0
+
     def bridge(self, planner: Planner, levels: Levels) -> None:
         """Get the worst case under the ceiling by the quickest means, the least harmful first."""
-        # Orders that are still on their way can only lower the acknowledged bound.
-        acknowledged_w = confirmed(self._snapshot, levels.at)[levels.limit.scope].mean_w
-        if acknowledged_w <= levels.ceiling_w or self.excess_w(levels) <= 0:
+        if not self.falls_short(levels):
             return
         snapshot = self._snapshot
         inside = snapshot.units.servers(snapshot.units.within(levels.limit.scope))

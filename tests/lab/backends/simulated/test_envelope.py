@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.lab.backends.simulated.planted import replica
 from tests.lab.backends.simulated.sites import cut, site
 from wattlease.control.leader import Leader
-from wattlease.control.metering.history import History
+from wattlease.control.metering.baselines import Baselines
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.estimator import Estimator
 from wattlease.control.servers.standing import Muster
@@ -86,8 +86,8 @@ def asking(at_s, name="e", **terms):
 
 @pytest.mark.parametrize("factor", [0.95, 1.05])
 def test_a_wrong_baseline_is_caught(factor, monkeypatch):
-    true_w = History.baseline_w
-    monkeypatch.setattr(History, "baseline_w", lambda *args: (true_w(*args) or 0) * factor)
+    true_w = Baselines.power_w
+    monkeypatch.setattr(Baselines, "power_w", lambda *args: true_w(*args) * factor)
     assert "target" in rules(replace(plan(events=(asking(11),)), standard="budget"))
 
 
