@@ -13,7 +13,7 @@ from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
 from wattlease.control.ramp.ripple import SiteRipple
-from wattlease.control.servers.inventory import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.shifts import FIRST_FORMAT
 from wattlease.control.servers.snapshot import SiteSnapshot

@@ -6,8 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.scopes import WHOLE_SITE as WHOLE_SITE
-from wattlease.control.scopes import Scopes, numbered
+from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
 from wattlease.model.rollout import ControlZone
 from wattlease.model.site import SILENT_SHARE, Site
 
