@@ -52,3 +52,19 @@ that obey have changed, or if its distance from an aim has moved by a quarter of
 | misdeclared | 1.46, 1.08, 1.20, 9.28, 8.31 | 1.55, 1.03, 1.19, 9.32, 8.35 |
 
 The median ratio is 1.00, the worst 1.06 and the best 0.95.
+
+## Where the round stands
+
+The aim was 8 ms a round at 12,000 servers and 50 ms at 150,000, with 1.8 ms of the first for planning. **It was missed.**
+`bench/leader.py --scenario rated --stages`, seeds 1 and 2, with the old and the new leader running at the same time on a crowded machine:
+
+| servers | longest step, old | new | mean round, new | of which planning |
+| --- | --- | --- | --- | --- |
+| 12,000 | 43 and 55 ms | 32 and 30 ms | 20 and 18 ms | 6.5 and 5.6 ms |
+| 150,000 | 376 and 328 ms | 193 and 246 ms | 124 and 126 ms | 38 and 38 ms |
+
+The quietest run at 12,000 had a round of 11.4 ms, with 3.8 ms of planning. Planning's time includes the raises, and the bounds and pulses that it is the first to ask for.
+Remembering `level_w` for caps that a round asks about again took 7% off it in two pairs of runs. A third pair, which gave 34%, was disturbed by other load.
+
+This benchmark has a cut, a new term and a lapse within 12 s, so three rounds in ten make a plan. What is left is flat: no function of planning has over 3% of a round by itself.
+Not tried: working only on the servers whose readings or orders have changed since the last round. Nothing smaller looks likely to halve it.

@@ -55,3 +55,6 @@ If gangs are scattered at random the stretches are single servers, and `bincount
 A leader ran against arrays, with 150,000 servers in 25 halls, one job of 100,000 servers in 200 parts, a site event and a hall event. Both were accepted, and the job got one cap everywhere.
 But single steps took up to 5.9 s, which is longer than a lease. Each job to be moved out of the hall was put to the schedule by itself, at two floors of the whole site each.
 Like moves now share one answer, and a round stops after a few kinds. The longest step in the same run became 0.45 s. Both were on a busy machine.
+
+Phases had the same fault as swings. Each small part of a job that is too large to slice still counted as a pulse, so later jobs were placed to fill gaps that would never come.
+In a test with 20 such parts, the other jobs' ripple was 164 kW. With the parts judged by their sum it is under 28 kW.
