@@ -26,6 +26,12 @@ A single site's runs past the fault budget may miss a target. A fleet's may not:
 
 No line says which sites took a share, since no line may come from a controller's own account. The check on baselines therefore takes a site as held if it fell by 5% in the window, and otherwise allows both readings. It is looser than a single site's check wherever events follow each other closely.
 
+## The first runs
+
+`portfolio` passed its first run on real processes; the manual has the figures. A copy with 2,640 servers passed in the simulator. On real processes and four shared cores that copy never became steady, with no server of its largest site leased. The likely cause is want of CPU: its 51 controllers and 16 plants cost about as much as the full fleet's, whose controllers alone took 3.2 cores.
+
+Two mistakes were the rig's own. A site's record named the site of a local event, and its report read that number as a hall's. That passed unseen on sites with three halls, and crashed on one with two. And the simulator failed a fleet for refusing its own offer when a site had gone silent in between, though a silent site must count at its peak.
+
 ## A job in every hall, on many machines
 
 The product registers such a job in parts of at most 512 servers. The plant maps every part's ranks onto one instance, so that the existing code gives it one speed and one stall. The first version still drew the swing's phase for each part; a test that compared the halls' draws found that.
