@@ -42,3 +42,8 @@ Much of that benchmark's event is spent moving, so it is not the fivefold that l
 
 It first gave a wrong verdict, which an existing test caught: a window of 2 s read `kept` though every relay was frozen. One sample vouched for a second whose later part had no readings.
 So a change in how many servers are heard is now sampled too.
+
+## Work lost, 14% too high
+
+A real-time drill's report had 6.8% of work lost, against a true 5.9%. The two agreed until a capped gang saved, and then differed by 1.9 points, which shrank slowly. That shape is a stall inside a growing mean.
+An agent looked for a save only when it read its meter, once a second, so a shorter one stayed in the speed that it reported, and the leader learned that caps cost the whole workload more. The order to save now restarts that mean.
