@@ -116,7 +116,11 @@ def _with_guesses_w(
     metered = snapshot.envelope.metered[at] & snapshot.running[at]
     # What a free hall's baseline guesses must be here too, or it could end unnoticed.
     guessed = (snapshot.silent[at] | snapshot.draws.blind[at]) & ~held[inventory.hall[at]]
-    load_w[at] = shown_w[at] * (metered | guessed)
+    # While a cap settles the estimate is a model's, which counts only as far as the meter agrees.
+    drawn_w = snapshot.envelope.server_table.readings["draw_w"][at] - inventory.idle_w[at]
+    settling = snapshot.controlled[at] & snapshot.running[at] & (SUDDEN * drawn_w > shown_w[at])
+    agreed_w = np.minimum(shown_w[at], drawn_w) * settling
+    load_w[at] = np.where(metered | guessed, shown_w[at], agreed_w)
     return load_w
 
 
