@@ -39,6 +39,8 @@ My first fix made it worse, up to +45%: it took those means from the new leader'
 Servers report once a second, and the leader worked out bounds and every job's speed five times a second. It now does so once, in the middle of the second, unless power has moved by 2%,
 a scope is coming back, or there is a site meter. In `bench/leader.py --servers 12000 --scenario rated --stages`, run side by side once on a busy machine, that stage went from 2.84 to 1.46 ms a round.
 Much of that benchmark's event is spent moving, so it is not the fivefold that level power would give.
+The aim for the load, the probes and the record together was 0.7 ms. They took 2.1 and 2.9 ms in two runs on a busy machine, of rounds of 20 and 24 ms, and 40 of 243 ms at 150,000 servers.
+Most of it is the bound from readings and the jobs' speeds, in rounds that do sample.
 
 It first gave a wrong verdict, which an existing test caught: a window of 2 s read `kept` though every relay was frozen. One sample vouched for a second whose later part had no readings.
 So a change in how many servers are heard is now sampled too.

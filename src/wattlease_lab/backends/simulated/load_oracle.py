@@ -43,6 +43,8 @@ class LoadOracle:
         self._fans_share = fans_share
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
+        self._placed: set[tuple[int, int]] = set()
+        """Each server, with every job that a leader has had on it."""
         self._seen_s = -np.inf
         self._terms_s: dict[int, tuple[float, float]] = {}
         """When each leader took office, and when it was last seen."""
@@ -51,7 +53,10 @@ class LoadOracle:
 
     def looked(self, leader: Leader, snapshot: SiteSnapshot, now_s: float, beyond_w: float) -> None:
         """`beyond_w` is what the site truly draws beside its servers."""
-        if now_s < self._seen_s + EVERY_S or snapshot.inventory.names != self._names:
+        if snapshot.inventory.names != self._names:
+            return
+        self._placed.update(enumerate(snapshot.allocations.number.tolist()))
+        if now_s < self._seen_s + EVERY_S:
             return
         self._terms_s[leader.term] = now_s - (snapshot.now - leader.server_table.since), now_s
         self._follow_plant(now_s, snapshot.inventory.idle_w)
@@ -87,7 +92,7 @@ class LoadOracle:
         throughout = (x for x in ranks if x.first_s <= since_s and held_s <= x.last_s)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
         rest_w = max(rest_w, baseline_w - sum(x.high_w + x.low_w for x in throughout) / 2)
-        left_w = rest_w + self._unlaunched_w(snapshot, scope)
+        left_w = rest_w + self._unlaunched_w(leader, snapshot, scope)
         left_w += sum(x.high_w for x in ranks if self._may_count(x, leader, snapshot))
         fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
@@ -123,15 +128,15 @@ class LoadOracle:
         changed = any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
         return not changed and leader.ledger.state.format >= LOADS_FROM_FORMAT
 
-    def _unlaunched_w(self, snapshot: SiteSnapshot, scope: int) -> float:
-        """Of jobs that are placed and not yet in the plant: what they drew before, if they ran."""
-        inventory, number = snapshot.inventory, snapshot.allocations.number
+    def _unlaunched_w(self, leader: Leader, snapshot: SiteSnapshot, scope: int) -> float:
+        """Of live jobs that were placed there and never launched: what they drew elsewhere."""
+        inventory, jobs = snapshot.inventory, leader.ledger.state.jobs
         ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
-        placed = np.flatnonzero((number > 0) & inventory.within(scope)).tolist()
+        unlaunched = ((x, job) for x, job in self._placed if (job, x) not in self._ranks)
         return sum(
-            ran_w.get(number[server], float(inventory.peak_w[server] - inventory.idle_w[server]))
-            for server in placed
-            if (number[server], server) not in self._ranks
+            ran_w.get(job, float(inventory.peak_w[server] - inventory.idle_w[server]))
+            for server, job in unlaunched
+            if job in jobs and not jobs[job].finished and inventory.within(scope)[server]
         )
 
     def _may_count(self, rank: _Rank, leader: Leader, snapshot: SiteSnapshot) -> bool:
