@@ -36,6 +36,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## The whole
 
+- [fleet](fleet.md): one promise across many sites: holds that never change, cover, and the five rules.
 - [shadow-mode](shadow-mode.md): a server with no cap under its peak, and why switching on takes two entries.
 - [maintenance](maintenance.md): agents renew their own leases, and nothing is promised until all have heard the end.
 - [starting-point](starting-point.md): the measurements, made before any code, that gave the system its shape.
@@ -94,6 +95,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## The log
 
+- [replication](replication.md): one replica for a site and a fleet, and events apart from jobs.
 - [pulses](pulses.md): telling a busy leader from a dead one, and the two bounds on a failover.
 - [restart-rule](restart-rule.md): a restart that trusts no disk.
 - [log-speed](log-speed.md): split votes, and the cost of a commit. [slow-disk-elections](slow-disk-elections.md) adds to its rule for slow disks.

@@ -102,6 +102,13 @@ def test_a_restored_site_raises_nothing_until_it_has_its_shares_again(fleet):
     fleet.assert_met()
 
 
+def test_meanwhile_it_lets_no_other_scheduler_start_a_job_and_no_pause_run_out(fleet):
+    restored_while_cut_off(fleet)
+    assert fleet.ask(api.GetStatus(), site=0).holding_starts
+    assert not fleet.ask(api.ReserveStart("work", 1), site=0).granted
+    assert all(server.agent._core.release_terms[0] for server in fleet.sites[0].servers)
+
+
 def test_its_operator_can_end_that_wait(fleet):
     restored_while_cut_off(fleet)
     fleet.ask(api.WithdrawShare(), site=0)
@@ -156,3 +163,15 @@ def test_a_site_whose_clock_is_far_off_takes_no_share(fleet):
     fleet.accepted(drop_mw=0.03)
     assert fleet.limits_mw()[0] is None
     assert "clock" in fleet.ask(api.GetStatus()).sites[0].fault
+
+
+def test_no_verdict_waits_for_a_site_that_was_forced_out_during_an_amendment(fleet):
+    fleet.accepted(drop_mw=0.02, hold_s=30)
+    fleet.wait(12)
+    fleet.cut(1)
+    amending = fleet.send(api.AmendEvent("e", 1, drop_mw=0.04))
+    fleet.wait(0.3)
+    fleet.ask(api.LeaveSite("site-1", force=True))
+    fleet.wait(45)
+    event = fleet.ask(api.GetEvent("e"))
+    assert amending and event.revision == 1 and event.verdict != "pending"

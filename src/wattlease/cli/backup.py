@@ -36,9 +36,16 @@ def command(
 
 def describe(backup: "Backup") -> str:
     """Enough to tell which of several logs is the newest."""
+    from msgspec import ValidationError
+
     from wattlease.persistence import backups
 
-    stored, ledger = backup.stored, backups.replay(backup.stored)
+    try:
+        stored, ledger = backup.stored, backups.replay(backup.stored)
+    except ValidationError as error:
+        raise ValueError(
+            f"this is not a site's log, and a fleet has no backups ({error})"
+        ) from error
     term, index = stored.position
     open_events = sum(not event.closed for event in ledger.events.values())
     live_jobs = sum(not job.finished for job in ledger.jobs.values())

@@ -7,7 +7,7 @@ from wattlease.fleet.contact import ShareWindow
 from wattlease.fleet.deals import Deal, Deals, agreed_split
 from wattlease.fleet.entries import FleetChange, SplitAgreed
 from wattlease.fleet.negotiation import Impasse, ShareTalks
-from wattlease.fleet.offers import FleetOffers, feasible_w, window_of
+from wattlease.fleet.offers import FleetOffers, check_length, feasible_w, window_of
 from wattlease.fleet.rebalancing import RELAX_S
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.views import fleet_event_view
@@ -64,7 +64,7 @@ class FleetAnswers:
             reply(encode(self._view(logged, now)))
         elif undecided:
             undecided.wait(reply)
-        elif len(self._ledger.events.open) >= MAX_LIVE_FLEET_EVENTS:
+        elif len(self._ledger.events.open.keys() | self._undecided.keys()) >= MAX_LIVE_FLEET_EVENTS:
             raise ProblemError("over_limit", f"{MAX_LIVE_FLEET_EVENTS} events are already booked")
         elif len(self._undecided) >= MAX_UNDECIDED:
             raise ProblemError("unavailable", f"{MAX_UNDECIDED} events are being decided")
@@ -90,6 +90,7 @@ class FleetAnswers:
         else:
             calendar = self._clock.calendar(now)
             event = amended(old, request, actor, calendar)
+            check_length(event.request)
             check_times(event, calendar, now - self._sites.since, late=event.due != old.due)
             window, stakes = (
                 _unheld(old, event, calendar.timestamp()),

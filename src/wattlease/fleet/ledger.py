@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from wattlease.fleet import entries
 from wattlease.fleet.entries import FleetChange, FleetRecord
-from wattlease.fleet.state import FleetState, SiteRecord
+from wattlease.fleet.state import FleetState, SiteRecord, Stake
 from wattlease.ledger.entries import EventAmended, EventWatched
 from wattlease.ledger.event_book import EventBook
 from wattlease.model.views import AuditLine
@@ -61,7 +61,20 @@ class FleetLedger:
         if event is None or event.cancelled_at:
             return
         if not isinstance(agreed.terms, EventAmended) or event.revision == agreed.terms.revision:
-            self.state.splits[agreed.id] = agreed.split
+            old = self.state.splits.get(agreed.id, {})
+            self.state.splits[agreed.id] = {
+                site: self._still_true(site, stake, old.get(site))
+                for site, stake in agreed.split.items()
+            }
+
+    def _still_true(self, site: str, stake: Stake, old: Stake | None) -> Stake:
+        """While a split was being agreed, an old hold may have been lost, or the site removed."""
+        if site not in self.state.sites:
+            return replace(stake, holds=(), held_from_s=None)
+        had = {hold.id for hold in old.holds} if old else set()
+        return replace(
+            stake, holds=tuple(it for it in stake.holds if it.until_s is None or it.id in had)
+        )
 
     def _lose(self, lost: entries.HoldLost, record: FleetRecord) -> None:
         split = self.state.splits.get(lost.id, {})

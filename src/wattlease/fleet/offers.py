@@ -6,7 +6,8 @@ from functools import partial
 from wattlease.fleet.contact import ShareWindow
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.negotiation import SILENT_S, Impasse, ShareTalks
-from wattlease.fleet.sites import Sites
+from wattlease.fleet.shares import LONGEST_HOLD_S
+from wattlease.fleet.sites import ANSWER_S, Sites
 from wattlease.fleet.split import SiteMarket
 from wattlease.fleet.state import Split, Stake
 from wattlease.ledger.answering import check_baseline, check_times
@@ -23,6 +24,12 @@ MOST_UNDER_WAY = 100
 
 def window_of(event: EventRecord) -> ShareWindow:
     return ShareWindow(event.start.timestamp(), event.due.timestamp(), event.end.timestamp())
+
+
+def check_length(request: api.EventRequest) -> None:
+    """A hold is an event at a site, and is a little longer than the fleet's."""
+    if request.hold_s > (most_s := LONGEST_HOLD_S - 2 * ANSWER_S - 1):
+        raise ProblemError("invalid", f"at a fleet, hold_s is at most {most_s:.0f}")
 
 
 def feasible_w(event: EventRecord, impasse: Impasse) -> float:
@@ -61,6 +68,7 @@ class FleetOffers:
         event.target_w = request.target_w(baseline_w)
         event.fallen_w = 0.0 if request.baseline_mw else sum(it.fallen_w for it in facts.values())
         check_baseline(baseline_w, sum(it.peak_w for it in facts.values()), "fleet")
+        check_length(request)
         check_times(event, calendar, now - self._sites.since)
         return event, {site: Stake(it.baseline_w, it.peak_w) for site, it in facts.items()}
 

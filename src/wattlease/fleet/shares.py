@@ -148,5 +148,5 @@ def as_sent(
         start_s = calendar_s - BEGUN_S
     deadline_s = min(window.due_s - start_s, LONGEST_DEADLINE_S)
     start = datetime.fromtimestamp(window.due_s - deadline_s + early_s, UTC)
-    hold_s = min(window.end_s - window.due_s + late_s - early_s, LONGEST_HOLD_S)
+    hold_s = window.end_s - window.due_s + late_s - early_s
     return api.EventRequest(name, deadline_s, hold_s, limit_mw=max(limit_w, 1.0) / 1e6, start=start)

@@ -1,0 +1,64 @@
+# One promise across many sites
+
+## The problem
+
+An operator with several sites had to split an event by hand. If one site accepted and another refused, the split had to be done again against the deadline. Nothing covered for a whole site that was cut off, or that lost its controllers.
+
+One cluster stretched over all sites was ruled out from the start. Leases would cross the long links, so a cut of 5 s would cap every remote site.
+
+## Hold, then promise
+
+Each site logs its share before the fleet accepts. This is two-phase commit in which being prepared already does the work, so no message after the acceptance is needed. The price is that a site which is cut off may shed for an event that was refused or cancelled.
+
+The ordinary event API could not be the protocol. A cancel that overtakes its event finds nothing, and the event is then accepted. So one message, `SetShare`, carries the whole wanted state and a version, and a site remembers a release.
+
+## What a share is
+
+| option | what follows |
+| --- | --- |
+| One event at the site, whose curve each version replaces | While an amendment is undecided, the site must hold the lower of two curves. That can have a gap, or be deepest in the middle, and a site admits and confirms only the last part of a curve. It would have needed a second kind of admission. Not built |
+| **A set of holds, each a plain limit that never changes** | Limits at a site already overlap by taking the lowest. To tighten is to submit an event, and to loosen is to cancel one |
+
+With holds, one exchange serves for acceptance, amendments, giving cover back, moving shares and mending a withdrawal. Holds cost a site one more event in its list for each move.
+
+The first design had a new leader write every share again in its own term, and log a refusal for each open one. That would be 25,000 writes at each failover, for 500 bookings at 50 sites. It is not needed if a leader relies only on holds that it made itself, or that the log has needed all along: no earlier leader can release either kind.
+
+## Where cover is needed
+
+Cover for every event would have made short deadlines nearly worthless, since a site without controllers takes 9 s to reach its safe caps. But a site sheds for an urgent hold, and has its servers confirm, before it answers. After that no loss of controllers can raise its power. So only unconfirmed holds are covered, and those start at least 9.75 s before they are due.
+
+A small fleet can therefore offer less for a long deadline than for a short one. Two sites of 96 servers offered 358 kW in 10 s, and 263 kW in a minute.
+
+## The split
+
+Each site reports what it would draw at up to 48 prices, from its own planner. The fleet finds the one price at which the sum meets the target, for each of 17 amounts of cover, and takes the cheapest.
+
+MEASURED
+
+## The five rules
+
+Each rule was weakened in turn, in the real code (`tests/fleet/planted.py`), and run on random fleets from seed 1.
+
+| weakened rule | first seed that caught it |
+| --- | --- |
+| Loosen before the commit | 2 |
+| A hold expires while in doubt | 3 |
+| Shares have no version | 12 |
+| Release on a timeout, before the outcome is logged | 15 |
+| A leader counts on a hold that it has only seen listed | none, in a short sweep |
+
+The last needs a dead leader's holds, a late release of them, and a client that asks again between the two. `tests/fleet/test_rules.py` has one written schedule for each of the five, which breaks the promise with the rule weakened and keeps it otherwise.
+
+## What went wrong
+
+- **Mending eased an event past its target.** A booking had been accepted with one site silent, and so with no cover. The rebalancer took the lack of cover for a shortfall. It found the target and its cover out of reach, and aimed for the lowest total *with cover*, whose limits added up to more than the target. Seed 50 of the first 60 found it. Only the sum of the limits now makes an event short, and a new split that is further from the target than the old one raises an error.
+- **An offer was refused a tenth of a second later,** in the same run. The fleet's baseline moves in steps, at each poll, and it had slipped by 0.29% against 0.2% of slack. Sites keep slack in their own offers for just that, and the fleet had treated their floors as hard. It now tries that slack before it refuses.
+- **A withdrawal of every share went unnoticed.** The site was then untied, as a restored one is, so the fleet sent the hold again for ever. The site neither took nor refused it, since it had a cancelled event of that id. It now says so.
+- **Cover came back after 11 s instead of 4.** The first site to reach its limit started a move with the long handover. A split that asks no site for more now always takes the short one.
+- **A restored site only stopped raising.** It still let another scheduler start jobs, and told its agents that nothing was promised. Reading the code found both.
+
+## Left open
+
+- An offer does not survive a site falling silent before it is taken. To promise that, the largest site would always have to count at its peak.
+- A site's own event and its share can sell the same power to two buyers. Commitments have no programme.
+- A fleet has no reserves, no range for its baseline, and no backup.
