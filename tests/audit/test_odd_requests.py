@@ -8,9 +8,11 @@ from random import Random
 import msgspec
 import pytest
 
-from tests.audit.oddities import KINDS, ROUTED, Oddities
+from tests.audit.oddities import KINDS, OFTEN, ROUTED, Oddities
+from tests.fleet.live import LiveFleet
 from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
+from wattlease.model.api import Caller, PreviewEvent, ShareRequest, SubmitEvent
 from wattlease.replication.proposals import REQUEST_CRASHED
 from wattlease_lab.backends.local.sandbox import Sandbox
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -47,6 +49,7 @@ def check_answers(answers):
 @pytest.mark.parametrize(
     "seed", [1, 2, 3, *(pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 61))]
 )
+@pytest.mark.virtual
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_odd_requests_are_answered_and_crash_nothing(seed):
     run, rng = Run(SimPlan(msgspec.structs.replace(SCENARIO, seed=seed))), Random(seed)
@@ -69,6 +72,7 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
                 controller.request,
                 request,
                 lambda outcome: outcomes.append((type(request), outcome)),
+                *[Caller("fleet", "fleet")] * isinstance(request, ShareRequest),
             )
         # A request may have just removed the leader, or begun a new term.
         if left <= REQUESTS // 2 and not killed and (leader := run.cluster.leader()):
@@ -85,6 +89,23 @@ def test_odd_requests_are_answered_and_crash_nothing(seed):
     assert [each.message for each in violations if each.rule in ("process", "instances")] == []
     assert killed and sent == set(KINDS)
     check_answers(answers())
+
+
+@pytest.mark.virtual
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_nor_do_they_crash_a_fleet_or_its_sites(seed):
+    """The simulator ends a run in which a request or a leader raises."""
+    fleet, sent = LiveFleet((1, 1), sizes=(5, 4)), []
+    oddities = Oddities(fleet.sites[0].site, fleet.world.calendar, "simulated:1", Random(seed))
+    for request in oddities.requests(REQUESTS, (*KINDS, *(*OFTEN, PreviewEvent) * 20)):
+        sent.append((type(request), fleet.send(request)))
+        fleet.wait(0.05)
+    fleet.wait(6)
+    answers = [(kind, outcome) for kind, [outcome] in sent if isinstance(outcome, bytes)]
+    assert SubmitEvent in dict(answers)
+    for kind, answer in answers:
+        msgspec.json.decode(answer, type=ROUTE_OF[kind].view if kind in ROUTED else object)
 
 
 def calendar(ahead_s):

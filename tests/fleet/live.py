@@ -42,12 +42,12 @@ class LiveFleet:
     def wait(self, seconds):
         self.world.run_for(seconds)
 
-    def send(self, request, site=None, role="operator"):
+    def send(self, request, site=None, role="operator", call=None):
         """To the leader. Returns a list, to which the outcome is added when it comes."""
         cluster, outcomes = self.fleet if site is None else self.sites[site], []
         while (to := cluster.leader()) is None:
             self.wait(0.05)
-        to.call(to.life, to.request, request, outcomes.append, api.Caller(role, role))
+        to.call(to.life, to.request, request, outcomes.append, api.Caller(role, role, call=call))
         return outcomes
 
     def ask(self, request, site=None, role="operator"):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.fleet.live import LOAD_MW, LiveFleet
 from wattlease.model import api
+from wattlease.model.calls import Call
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.fleet.run import Restorer
@@ -175,3 +176,21 @@ def test_no_verdict_waits_for_a_site_that_was_forced_out_during_an_amendment(fle
     fleet.wait(45)
     event = fleet.ask(api.GetEvent("e"))
     assert amending and event.revision == 1 and event.verdict != "pending"
+
+
+def test_a_late_copy_neither_brings_a_site_back_nor_removes_it_again(fleet):
+    joining = fleet.fleet.leader().core.state.sites["site-2"].credentials
+    leaving = api.LeaveSite("site-2", force=True)
+
+    def sites_after(request, key):
+        fleet.send(request, call=Call(key, fleet.world.calendar(60).timestamp()))
+        fleet.wait(0.5)
+        return len(fleet.ask(api.GetStatus()).sites)
+
+    steps = (leaving, "a"), (joining, "b"), (leaving, "a"), (leaving, "c"), (joining, "b")
+    assert [sites_after(*step) for step in steps] == [2, 3, 3, 2, 2]
+
+
+def test_a_late_message_does_not_untie_a_site(fleet):
+    late = api.TieSite(fleet.fleet.site.name, "site-0", (0, 0, 0), 0, tied=False)
+    assert fleet.ask(late, site=0, role="fleet").fleet == fleet.fleet.site.name

@@ -258,6 +258,15 @@ def rotation(site):
     yield api.DeliverKeys({}, "done")
 
 
+def fleet_bound(site):
+    yield api.BoundFleet(lowest_mw=1)
+    site.do(api.BoundFleet())
+
+
+def share_withdrawal(site):
+    yield api.WithdrawShare()
+
+
 class Story(NamedTuple):
     """It gives a request, and then makes the state one in which a copy would act differently."""
 
@@ -292,7 +301,11 @@ STORIES = [
     Story(api.StartMaintenance, maintenance),
     Story(api.EndMaintenance, early_end_of_maintenance),
     Story(api.DeliverKeys, rotation),
+    Story(api.BoundFleet, fleet_bound),
+    Story(api.WithdrawShare, share_withdrawal),
 ]
+IN_A_FLEET = {api.JoinSite, api.LeaveSite, api.TieSite, api.SetShare, api.QuoteShare}
+"""Their late copies are in tests/fleet/test_sites.py. A quote logs nothing."""
 UNLOGGED = [api.ReserveStart("work", 1), api.ReportOccupancy(())]
 
 
@@ -307,7 +320,7 @@ def test_every_route_that_changes_anything_is_here():
         api.PreviewReserve,
     }
     assert changing == {x.request for x in ROUTES if x.changes}
-    assert changing == {story.kind for story in STORIES} | set(map(type, UNLOGGED))
+    assert changing == {story.kind for story in STORIES} | set(map(type, UNLOGGED)) | IN_A_FLEET
 
 
 @pytest.mark.parametrize("story", STORIES, ids=lambda story: story.steps.__name__)

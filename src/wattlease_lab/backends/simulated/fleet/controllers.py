@@ -63,6 +63,8 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
 
     def ask_site(self, number: int, site: str, request: Request) -> None:
         self.effect()
+        if site not in self._cluster.sites:  # Nothing listens at the addresses that it was given.
+            return
         self._cluster.carry(self.name, site, self._reach_site, self.life, number, site, request)
 
     def _reach_site(self, life: int, number: int, site: str, request: Request) -> None:
