@@ -33,7 +33,14 @@ A small fleet can therefore offer less for a long deadline than for a short one.
 
 Each site reports what it would draw at up to 48 prices, from its own planner. The fleet finds the one price at which the sum meets the target, for each of 17 amounts of cover, and takes the cheapest.
 
-MEASURED
+The table has the work lost, by the plants, in a drop of 40 kW from three simulated sites of ten servers. Each cell is one run.
+
+| the sites' weights | equal limits | one price |
+| --- | --- | --- |
+| 1, 1, 1 | 13.9% | 13.9% |
+| 1, 3, 10 | 13.9% | 5.6% |
+
+One split of 50 made-up sites takes 0.4 ms of CPU, or 0.9 ms with cover. Those are medians of 20, and the worst took 2 ms. Beside a round trip of 80 ms, that leaves nothing to gain.
 
 ## The five rules
 
