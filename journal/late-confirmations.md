@@ -38,6 +38,9 @@ Only the course of a fall uses the date. Whether a *reading* shows a settled cha
 ## What remains
 
 An acceptance must come before the deadline, so answers that are still unread then are no use, and the request is refused. The run in the table would have been refused even so: 2,876 answers were still missing at 0.94 s.
-The change moves the limit from about 0.8 s to the deadline itself. Past that, only cheaper relays or more cores help.
+The change moves the limit from about 0.8 s to the deadline itself.
+
+**The same drill with the change still refused three of its eight offers,** and in all three power was at the target after 0.64 s. So late dates were a cause, and not the only one. The machine was busier than in the first run,
+and the two counts cannot be compared. Three of the five acceptances came after 0.8 s.
 
 The trace also showed the leader taking a whole look every 12 ms through those 0.4 s, on the cores that the relays were short of.

@@ -38,6 +38,8 @@ The swing now goes by the last proved cap.
 
 After the switch, 100 seeds gave 152 offers that the old leader also made. Their sum was 0.998 of the old, and the median ratio 1.000. A tenth differed by over 20%, both ways; I did not trace those, and any change re-rolls a run's faults.
 Of the windows that were truly kept, 185 read `kept` and 17 `unknown`, against 183 and 20.
+With a change of leader every few seconds, 60 seeds broke nothing, but their offers summed to 0.94 of the old. In the two that I opened, fewer jobs counted as pausable and the baseline was lower; I did not find why.
+In the simulator at full size, `rated` (seed 3100417) was offered 17.98 MW in 1 s and accepted it, where real drills of the old leader had 18.00 and 18.01. Real `thin` at 7,200 servers was offered 12.59 MW by both.
 
 ## Speed
 
