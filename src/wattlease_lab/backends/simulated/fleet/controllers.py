@@ -9,7 +9,7 @@ import msgspec
 from wattlease import raft
 from wattlease.fleet.replica import FleetReplica
 from wattlease.fleet.state import first_snapshot
-from wattlease.model.api import Caller, Outcome, Problem, Request
+from wattlease.model.api import Caller, Outcome, Problem, Request, SetShare
 from wattlease.replication.wire import BetweenReplicas
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.replicas import ReplicaProcess, SimReplicas
@@ -36,6 +36,8 @@ class SimFleet(SimReplicas["FleetProcess"]):
     ) -> None:
         super().__init__(world, fleet_of(scenario))
         self.sites, self.replica, self._round_trips_s = sites, replica, scenario.round_trips_s
+        self.on_share_answered: Callable[[], None] = lambda: None
+        """For the oracle, since a site may lose its controllers just after it has answered."""
         members = [raft.Member(each.name, each.address) for each in self.site.controllers]
         disk = raft.genesis(members, first_snapshot(world.calendar()))
         self.controllers = [FleetProcess(self, each.name, disk.copy()) for each in members]
@@ -69,6 +71,8 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
 
     def _reach_site(self, life: int, number: int, site: str, request: Request) -> None:
         def reply(outcome: Outcome) -> None:
+            if isinstance(request, SetShare):
+                self._cluster.on_share_answered()
             self._cluster.carry(site, self.name, self.call, life, self._answered, number, outcome)
 
         cluster = self._cluster.sites[site]

@@ -114,6 +114,7 @@ class FleetRun:
         self._faults = FleetFaults(self.fleet)
         self._site_faults = [ScenarioFaults(x, DiskFaults(x, self._careful)) for x in self.sites]
         self._oracle = ShareOracle(self.sites, self._grid.commitments, self._unsettled)
+        self.fleet.on_share_answered = self._oracle.read_logs
         stages = [
             script.SiteStage(cluster.genesis, _caller(clients), _caller(clients), faults.injector)
             for cluster, clients, faults in zip(

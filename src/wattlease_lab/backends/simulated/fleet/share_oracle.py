@@ -68,11 +68,14 @@ class ShareOracle:
         self._needed_s = 0.0
         self._look()
 
+    def read_logs(self) -> None:
+        for site in self.sites:
+            site.look()
+
     def _look(self) -> None:
         self._world.after(LOOK_S, self._look)
         now_s = self._world.t_s
-        for site in self.sites:
-            site.look()
+        self.read_logs()
         owing = [each for each in self._commitments if now_s < each.end_s]
         for commitment in owing:
             if not commitment.amending:
