@@ -47,8 +47,11 @@ What each change gains, as `calm`'s recovery on the arrays of `bench/leader.py`,
 
 I expected most from the held swings. But `calm` leaves the training gangs uncapped, and they are nearly all of its swing. They take 0.4 of the limit, so that site cannot reach 0.8 by any booking.
 
-**What the arrays hid.** In the whole simulator the same code took 13.8 s. Routine saves began whenever half of the room was free. Once they held half, raises could use only the other
-half, so half was always free. They now wait while any claim does.
+**Whole runs.** With real daemons `calm` recovered in 8.2 s, in one run. In the simulator it took 13.8 s, where the old leader took 17.6, and `halvard` 14.3 s. Why the simulator is slower was not found.
+I blamed routine saves, which could begin whenever half of the room was free, and so keep that half for themselves. They now wait while any claim does, but the run had none, and did not change.
+
+**A cut as slices begin** once passed the limit after 4 s with real daemons, on starved cores and the old leader. On quiet cores one run of the new reached 0.46 of the limit. In eight simulated trials of
+that site, the last second over the limit ended at 1.7 s.
 
 **A resume was timed as a fall.** The first try at the shared speed made recovery slower, since the finding flipped in the middle of it. A resumed server is at its low cap at once, which read as an instant cap.
 That could also have overturned a finding that caps are slow.
