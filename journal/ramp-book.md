@@ -47,8 +47,11 @@ What each change gains, as `calm`'s recovery on the arrays of `bench/leader.py`,
 
 I expected most from the held swings. But `calm` leaves the training gangs uncapped, and they are nearly all of its swing. They take 0.4 of the limit, so that site cannot reach 0.8 by any booking.
 
-**Whole runs.** With real daemons `calm` recovered in 8.2 s, in one run. In the simulator it took 13.8 s, where the old leader took 17.6, and `halvard` 14.3 s. Why the simulator is slower was not found.
+**Whole runs.** With real daemons `calm` recovered in 8.2 s, in one run. In the simulator it took 13.8 s, where the old leader took 17.6, and `halvard` 14.3 s.
 I blamed routine saves, which could begin whenever half of the room was free, and so keep that half for themselves. They now wait while any claim does, but the run had none, and did not change.
+Next I blamed meters' errors late in a fall. A trace showed instead that the GPUs' caps were gradual and still not alike, and were booked for about 5 s. The last 64 falls of a type are kept, and ignored caps
+are the last to show, so in a large event they were all that was kept. On 160 servers that made 2 s caps count as 6 s ones, which also lowers offers. No more falls are now followed at once than are kept.
+The simulator's two figures are from before that.
 
 **A cut as slices begin** once passed the limit after 4 s with real daemons, on starved cores and the old leader. On quiet cores one run of the new reached 0.46 of the limit. In eight simulated trials of
 that site, the last second over the limit ended at 1.7 s.

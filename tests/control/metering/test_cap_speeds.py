@@ -98,6 +98,15 @@ def test_slow_caps_are_still_known_once_every_controller_has_stopped():
     assert_met_when_due(live, 4)
 
 
+def test_the_ignored_caps_of_a_large_event_do_not_make_all_caps_count_as_slow():
+    jobs = (JobGroup("work", 160, pausable=False),)
+    live = LiveSite(160, jobs=jobs, physics=PhysicsSettings(true_cap_fail_rate=0.45))
+    assert live.snapshot().ratings == live.cluster.site.ratings
+    live.take_offer("e", 10, hold_s=10)
+    live.wait(16)
+    assert live.snapshot().ratings == live.cluster.site.ratings
+
+
 def test_until_a_type_is_timed_its_caps_back_no_short_deadline():
     live = LiveSite(jobs=(JobGroup("work", 0),))
     assert live.event("keeps probes off", 1, notice_s=45, hold_s=1, limit_mw=1).result == "accepted"

@@ -173,6 +173,22 @@ class CapSpeeds:
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
         self._due &= snapshot.controlled & snapshot.running & at_work
         self._due &= cap_w < self._falls[2] * (1 + MOVED)
+        self._thin_out(new[self._due[new] & ~probed[new]])
+
+    def _thin_out(self, new: Ints) -> None:
+        """Follow no more of a type's falls at once than samples are kept.
+
+        Ignored caps are the last to show. Of thousands, they alone would fill the samples.
+        """
+        types = self._inventory.type
+        self._due[new] = False
+        for kind in np.unique(types[new]).tolist():
+            its, room = (
+                new[types[new] == kind],
+                KEPT_SAMPLES - int((types[self._due] == kind).sum()),
+            )
+            count = max(min(len(its), room), 0)
+            self._due[its[np.arange(count) * len(its) // max(count, 1)]] = True
 
     def _is_slow(self, settle_s: float) -> bool:
         return settle_s > SLOW * self._rated_s
