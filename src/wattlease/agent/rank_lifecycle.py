@@ -14,11 +14,13 @@ from wattlease.model.tasks import (
     Reply,
     Save,
     Saved,
+    SetTenants,
     Shift,
     Shifted,
     Start,
     Stop,
     Stopped,
+    TenantsSet,
 )
 
 NOT_HELD = "the job has gone on from this checkpoint"
@@ -137,6 +139,10 @@ class RankLifecycle:
         rank = self.rank
         if rank and rank.token == shift.token and rank.paused and rank.pattern:
             self._runner.shift(shift.shift_s)
+
+    def set_tenants(self, task: SetTenants) -> None:
+        if self.rank and self.rank.token == task.token and self._runner.set_tenants(task.tenants):
+            self.replies.append(TenantsSet(task.token, task.tenants.revision))
 
     def start(self, start: Start) -> None:
         if self.token:

@@ -21,7 +21,8 @@ Rebuilt from what servers, relays, stores and the last leader report:
                            which followers get each second; the relays' sums for any gap
   `CopyManager.*`, `RollCaller.*`, `InstanceReconciler.*`   which store has which copy, and what
                            runs where. Every proof of a stop is asked for again
-  `Upgrades`, `Maintainer`, `Takeover`, `Armourer`   who has been told what. They are told again
+  `Upgrades`, `Maintainer`, `Takeover`, `Armourer`, `TenantTeller`   who has been told what.
+                           They are told again
 
 At its worst:
   `RampDesk`, `RampBook.*`, `SaveClaims`   the ramp is spent, and any job that reads low may be

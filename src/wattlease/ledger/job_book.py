@@ -12,7 +12,7 @@ from wattlease.ledger.records import JobRecord, State
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
 from wattlease.model.failures import KEPT_FOR, MOST_FAILURES
-from wattlease.model.jobs import Manifest
+from wattlease.model.jobs import JobSpec, Manifest
 from wattlease.model.views import JobState
 from wattlease.replication.audit import THE_CLUSTER, Audit
 
@@ -20,6 +20,11 @@ KEPT_FINISHED_JOBS = 20_000
 KEPT_FINISHED_SPEC_BYTES = 16 << 20
 BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
+
+
+def is_next_revision(old: JobSpec, new: JobSpec) -> bool:
+    follows = old.tenants and new.tenants and new.tenants.revision == old.tenants.revision + 1
+    return bool(follows) and old.can_become(new)
 
 
 def _spec_bytes(job: JobRecord) -> int:
@@ -189,11 +194,23 @@ class JobBook:
                 self._audit(record, "job cancelled", job.id)
             case entries.ServersFreed() as freed, "running" | "stopping":
                 return self._free(job, set(freed.servers))
+            case entries.JobAmended() as amended, "queued" | "running":
+                return self._amend(job, amended.spec)
             case entries.JobFinished(), "queued" | "running":
                 job.why = job.then = "done"
                 self._enter(job, "stopping" if job.placed else "done")
             case _:
                 return False
+        return True
+
+    def _amend(self, job: JobRecord, spec: JobSpec) -> bool:
+        if not is_next_revision(job.spec, spec):
+            return False
+        if self.listed and not _fits(JobRecord(job.id, job.number, spec), job.servers, self.listed):
+            return False
+        self.spec_bytes -= _spec_bytes(job)
+        job.spec = spec
+        self.spec_bytes += _spec_bytes(job)
         return True
 
     def _free(self, job: JobRecord, freed: set[str]) -> bool:

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from wattlease.model.jobs import Rehearsal, Shard, ShardKey, StopReason
+from wattlease.model.jobs import Rehearsal, Shard, ShardKey, StopReason, Tenants
 from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 
@@ -15,6 +15,10 @@ class DeviceError(Exception):
 
 class UnansweredError(DeviceError):
     """A meter has given no reading yet, and no error. A slow one may still be sound."""
+
+
+class SchedulerError(Exception):
+    """Another scheduler refused a request, took too long, or gave an unexpected answer."""
 
 
 class SaveError(Exception):
@@ -120,6 +124,9 @@ class Runner(Calendar, Protocol):
 
     def shift(self, shift_s: float) -> None:
         """Until `resume`, begin its slices this much later. No stall becomes longer by that."""
+
+    def set_tenants(self, tenants: Tenants) -> bool:
+        """Pause these from now on. False if that could not be noted where it outlives the agent."""
 
     def save(self, number: int, hold: bool) -> None:
         """Have the gang write a checkpoint at one point. A held rank gives the same one again.

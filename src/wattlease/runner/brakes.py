@@ -68,6 +68,7 @@ class SignalBrake:
         return bool(self._handles)
 
     def _adopt(self, found: dict[Process, int], freezers: Freezers) -> None:
+        self._let_go(found, freezers)
         known, self._handles, self._freezers = self._handles, found, freezers
         for handle in known.values():
             os.close(handle)
@@ -79,6 +80,14 @@ class SignalBrake:
                 self._search.set()
         else:
             self._resume(each for each in self._handles if each.state == "T")
+
+    def _let_go(self, kept: Iterable[Process], freezers: Freezers) -> None:
+        """A tenant that may no longer be paused must not be left in the stop that it is in."""
+        names = _names(kept)
+        dropped = [each for each in self._handles if (each.pid, each.started) not in names]
+        if dropped and self._stopped:
+            stop_signals.resume(self._freezers.leave(dropped), self._send)
+            Freezers(self._freezers.every - freezers.every).thaw()
 
     def _stop(self) -> None:
         self._freezers.freeze()

@@ -16,7 +16,7 @@ def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
     if record.boot != procfs.boot_id():
         return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
     if record.external is not None:
-        return SlurmJob(record.external, server, folder.note)
+        return SlurmJob(record.external, server, folder.note, folder.read_tenants)
     if record.cgroup is not None:
         return Cgroup(Path(record.cgroup))
     return Family(record.keeper, folder.folder, record.owner)

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from wattlease.model.jobs import JobSpec, StopReason
+from wattlease.model.jobs import JobSpec, StopReason, Tenants
 from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank, SaveError
 from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
@@ -247,6 +247,12 @@ class PlantServer:
 
     def shift(self, shift_s: float) -> None:
         self._board.reals[at.SHIFT][self._column] = shift_s
+
+    def set_tenants(self, tenants: Tenants) -> bool:
+        """The plant runs a server's tenants as one program, so this changes no draw."""
+        if self._start:
+            self._start = replace(self._start, spec=replace(self._start.spec, tenants=tenants))
+        return True
 
     def save(self, number: int, hold: bool) -> None:
         if self._occupant():

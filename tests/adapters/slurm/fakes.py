@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from wattlease.adapters.slurm.adapter import SlurmAdapter
 from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.parts import named_jobs
 from wattlease.adapters.slurm.ports import (
     JobStep,
     Policy,
@@ -20,6 +21,7 @@ from wattlease.adapters.slurm.ports import (
 )
 from wattlease.adapters.slurm.rules import slurm_settings
 from wattlease.api.errors import ApiError
+from wattlease.ledger.job_book import is_next_revision
 from wattlease.model.site import Server, ServerType, Site, Workload
 from wattlease.model.views import Hold, Holds, Page, Reservation
 
@@ -249,6 +251,7 @@ class FakeCluster:
         self.deadline_s = 0.0
         self.capped: set[str] = set()
         self.grants = 0
+        self.format = 5
         self.most_servers = 5
         self.asked: list[tuple] = []
         self.reserved: list[tuple[str, int]] = []
@@ -309,7 +312,7 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        return SimpleNamespace(at=at, events=events)
+        return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()
@@ -341,6 +344,11 @@ class FakeCluster:
         self.views[id] = SimpleNamespace(id=id, spec=spec, servers=servers, state="running")
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")
+
+    def amend_job(self, id, spec):
+        self._reach()
+        assert is_next_revision(self.views[id].spec, spec)
+        self.views[id].spec = spec
 
     def finish_job(self, id, servers=()):
         self._reach()
@@ -396,6 +404,11 @@ class World:
 
     def registered(self) -> list[tuple]:
         return sorted((v.spec.external, *v.servers, v.spec.pause) for v in self.cluster.live)
+
+    def sliced(self) -> dict[str, list[str]]:
+        """By server: the jobs that a pause would stop."""
+        live = (view for view in self.cluster.live if view.spec.pause == "slice")
+        return {server: [*named_jobs(view.spec)] for view in live for server in view.servers}
 
     def running(self) -> list[str]:
         return [job.id for job in self.slurm.jobs.values() if job.state == "RUNNING"]

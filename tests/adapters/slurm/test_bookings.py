@@ -3,8 +3,8 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, policy
+from wattlease.adapters.common.lost_time import AHEAD_S
 from wattlease.adapters.slurm.holds import LINGER_S, MAX_HOLDS
-from wattlease.adapters.slurm.lost_time import AHEAD_S
 
 MONTH_MIN = 30 * 24 * 60
 

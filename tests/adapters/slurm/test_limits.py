@@ -3,7 +3,7 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, EPOCH, OVERTIME_S, World, policy
-from wattlease.adapters.slurm.lost_time import AHEAD_S
+from wattlease.adapters.common.lost_time import AHEAD_S
 from wattlease.adapters.slurm.ports import JobStep, SlurmSilentError
 from wattlease.adapters.slurm.steps import STEP_OVERTIME_S, own_min
 from wattlease.api.errors import ApiError

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, World
-from wattlease.adapters.slurm.registry import slurm_jobs
+from wattlease.adapters.common.registry import external_jobs
 from wattlease.model.jobs import JobSpec
 
 
@@ -75,7 +75,7 @@ def test_a_job_that_ends_between_two_pages_hides_no_other(world):
         return listed
 
     world.cluster.jobs = page
-    assert len(slurm_jobs(world.cluster, "running")) == 5
+    assert len(external_jobs(world.cluster, "slurm:", "running")) == 5
 
 
 @pytest.mark.parametrize(("limit_min", "pause"), [(10, "never"), (2000, "slice")])

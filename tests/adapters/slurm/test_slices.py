@@ -3,7 +3,6 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, World
-from wattlease.adapters.slurm.parts import MOST_TIED
 
 
 @pytest.fixture

@@ -2,21 +2,25 @@
 
 from contextlib import suppress
 
-from wattlease.adapters.slurm.faults import Faults
+from wattlease.adapters.common.faults import Faults
+from wattlease.adapters.common.lost_time import LostTime, event_in_force, event_spans
+from wattlease.adapters.common.ports import ClusterApi, Needed
+from wattlease.adapters.common.registry import external_jobs
 from wattlease.adapters.slurm.gate import ReservationGate
 from wattlease.adapters.slurm.grants import StartGrants
-from wattlease.adapters.slurm.holds import HoldSpan, Needed
 from wattlease.adapters.slurm.limits import TimeLimits
-from wattlease.adapters.slurm.lost_time import LostTime, event_in_force, event_spans
+from wattlease.adapters.slurm.parts import RunningJobs
 from wattlease.adapters.slurm.permits import Permits, is_kept_waiting
-from wattlease.adapters.slurm.ports import ClusterApi, Policy, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.ports import Policy, QueueEntry, Slurm, SlurmError
 from wattlease.adapters.slurm.raises import judge_raises
-from wattlease.adapters.slurm.registry import Registry, slurm_jobs
+from wattlease.adapters.slurm.registration import SlurmRegistry
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
 from wattlease.adapters.slurm.starts import Starts
 from wattlease.adapters.slurm.view import SlurmView
+from wattlease.model.jobs import TENANTS_FROM_FORMAT
 from wattlease.model.site import Site
 from wattlease.model.views import Status
+from wattlease.runner.slurm import PREFIX
 
 POLICY_S = 60.0
 
@@ -39,7 +43,7 @@ class ActiveAdapter:
         self._slurm = slurm
         self._cluster = cluster
         self._faults = faults
-        self._registry = Registry(site, rules, cluster, log)
+        self._registry = SlurmRegistry(site, rules, cluster, log)
         self._gate = ReservationGate(slurm, log)
         self._grants = StartGrants(site, rules, cluster, log)
         self._starts = Starts(site, slurm, self._gate, self._grants, log)
@@ -102,13 +106,13 @@ class ActiveAdapter:
                 status = self._watch(view, ours)
         with trying("extend_limits", now):
             if status is None:
-                self._lost.guess(view, ours)
+                self._lost.guess(now, ours)
             if self._limits.update(view, ours, raises, status is not None) and needed:
                 self._report(view)  # A hundred loans take long enough to be taken for silence.
         if status is None:
             return
         with trying("register_jobs", now):
-            self._register(view, ours)
+            self._register(view, ours, status)
         if holds is not None:
             with trying("admit_jobs", now):
                 self._starts.admit(holds, self._registry.registered(), view)
@@ -116,30 +120,24 @@ class ActiveAdapter:
     def _report(self, view: SlurmView) -> Needed:
         occupied = view.occupancy(self._site.index_of)
         answer = self._cluster.report_occupancy(occupied, self._faults.text)
-        self.heard_at, needed = view.now, Needed([], [])
-        for hold in answer.holds:
-            times = (view.now + (at - answer.at).total_seconds() for at in (hold.since, hold.until))
-            (needed.reserves if hold.standing else needed.events).append(HoldSpan(*times))
-        return needed
+        self.heard_at = view.now
+        return Needed.of(answer, view.now)
 
     def _watch(self, view: SlurmView, ours: list[QueueEntry]) -> Status:
-        status, affected = self._cluster.status(), slurm_jobs(self._cluster, affected=True)
+        status = self._cluster.status()
+        affected = external_jobs(self._cluster, PREFIX, affected=True)
         events = event_spans(status, view.now)
         # An event caps the servers of jobs that the cluster has not been told of.
         in_event = event_in_force(events, view.now)
         unknown = self._registry.unregistered(view.free_at) if in_event else set()
-        self._lost.watch(view, ours, events, affected, unknown)
+        self._lost.watch(view.now, ours, events, affected, unknown)
         return status
 
-    def _register(self, view: SlurmView, ours: list[QueueEntry]) -> None:
+    def _register(self, view: SlurmView, ours: list[QueueEntry], status: Status) -> None:
         """No promise may count on slowing a job until Slurm has been seen to take a loan for it."""
         starts, untried = self._starts, self._limits.untried(view, ours)
         untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
-        self._registry.update(
-            view,
-            untried,
-            self._limits.spared(view),
-            starts.starting,
-            starts.in_event,
-            starts.next_at,
-        )
+        may_share = status.versions is None or status.versions.format >= TENANTS_FROM_FORMAT
+        spared = self._limits.spared(view)
+        running = RunningJobs(view.jobs, view.ending, spared, starts.in_event, may_share)
+        self._registry.follow(running, untried, starts.starting, starts.next_at, view.now)

@@ -1,15 +1,40 @@
-"""One of a site's adapters, which stands by unless it is the active one."""
+"""The Slurm adapter, and where it keeps the note that says which one is active."""
 
+from collections.abc import Container
+from functools import partial
+
+from wattlease.adapters.common.adapter import SeatedAdapter
+from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.common.seat import NOTE, AdapterSeat, SeatNote
 from wattlease.adapters.slurm.active import ActiveAdapter
-from wattlease.adapters.slurm.faults import Faults
-from wattlease.adapters.slurm.ports import ClusterApi, LogPort, Slurm
+from wattlease.adapters.slurm.ports import Slurm
 from wattlease.adapters.slurm.rules import SlurmSettings
-from wattlease.adapters.slurm.seat import AdapterSeat
-from wattlease.api.errors import ApiError
 from wattlease.model.site import Site
 
 
-class SlurmAdapter:
+class NodeCommentBoard:
+    """One node's `Comment`. A reservation would do, but each change of one restarts backfill."""
+
+    def __init__(self, slurm: Slurm, servers: Container[str]) -> None:
+        self._slurm = slurm
+        self._servers = servers
+        self._place: tuple[str, str] | None = None
+        """The node that has the note or is to get it, and the rest of its comment."""
+
+    def read(self) -> SeatNote | None:
+        comments = {x: it for x, it in self._slurm.node_comments().items() if x in self._servers}
+        notes = [(note, x) for x, it in comments.items() if it and (note := SeatNote.find(it))]
+        newest, node = max(notes) if notes else (None, min(comments, default=""))
+        self._place = (node, NOTE.sub("", comments[node])) if node else None
+        return newest
+
+    def write(self, note: SeatNote) -> None:
+        if self._place:
+            node, rest = self._place
+            self._slurm.comment_node(node, f"{rest} {note}".lstrip())
+
+
+class SlurmAdapter(SeatedAdapter):
     def __init__(
         self,
         name: str,
@@ -20,56 +45,6 @@ class SlurmAdapter:
         log: LogPort,
     ) -> None:
         """No other adapter that is running may have this `name`."""
-        self._site = site
-        self._settings = settings
-        self._slurm = slurm
-        self._cluster = cluster
-        self._log = log
-        self._seat = AdapterSeat(name, slurm, site.index_of, settings.poll_s)
-        self._faults = Faults(log)
-        self._active: ActiveAdapter | None = None
-        self._standing_by = False
-
-    def step(self, now: float) -> None:
-        """`now` is in Unix seconds, as Slurm's times are."""
-        with self._faults.trying("keep_seat", now):
-            self._keep_seat(now)
-        if self._active:
-            self._active.step(now)
-        elif not self._standing_by:
-            self._faults.report(self._cluster, self._site, now)
-
-    def stop(self, now: float) -> None:
-        with self._faults.trying("leave_seat", now):
-            self._seat.leave(now)
-
-    def _keep_seat(self, now: float) -> None:
-        seat = self._seat
-        seat.read()
-        if not seat.may_take(now, self._leader_answers):
-            if not self._standing_by and seat.note:
-                self._log("standing_by", active=seat.note.name)
-            self._active, self._standing_by = None, True
-            return
-        if self._active is None or not seat.is_ours:
-            settled_at = min(seat.note.settled, now) if seat.note else now
-            self._faults.clear()
-            self._active = ActiveAdapter(
-                self._site,
-                self._settings,
-                self._slurm,
-                self._cluster,
-                self._faults,
-                settled_at,
-                now,
-            )
-            self._standing_by = False
-            self._log("active")
-        seat.keep(now, self._active.heard_at, self._active.settled_at)
-
-    def _leader_answers(self) -> bool:
-        try:
-            self._cluster.status()
-        except ApiError:
-            return False
-        return True
+        seat = AdapterSeat(name, NodeCommentBoard(slurm, site.index_of), settings.poll_s)
+        activate = partial(ActiveAdapter, site, settings, slurm, cluster)
+        super().__init__(site, seat, activate, cluster, log)

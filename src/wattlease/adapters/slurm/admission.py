@@ -10,12 +10,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from wattlease.adapters.common.ports import LogPort
+from wattlease.adapters.common.registry import Registered
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
-from wattlease.adapters.slurm.ports import LogPort, QueueEntry, Slurm, SlurmReservation
-from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import TURN_S, Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView

@@ -10,7 +10,8 @@ from collections import defaultdict
 from collections.abc import Collection, Hashable
 from itertools import accumulate
 
-from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
+from wattlease.adapters.common.ports import HoldSpan
+from wattlease.adapters.slurm.holds import NodeHold
 from wattlease.adapters.slurm.ports import QueueEntry, SlurmNode
 from wattlease.adapters.slurm.view import SlurmView
 

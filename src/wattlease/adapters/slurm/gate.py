@@ -8,10 +8,10 @@ exclusions only while a job waits, so those stay noted while it runs, in case it
 import re
 from urllib.parse import quote, unquote
 
+from wattlease.adapters.common.ports import LogPort
 from wattlease.adapters.slurm.ports import (
     OUR_PREFIX,
     JobChange,
-    LogPort,
     QueueEntry,
     Slurm,
     SlurmError,

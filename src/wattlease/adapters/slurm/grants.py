@@ -4,8 +4,9 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.slurm.limits import why_unlendable
-from wattlease.adapters.slurm.ports import ClusterApi, LogPort, QueueEntry
+from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.api.errors import ApiError

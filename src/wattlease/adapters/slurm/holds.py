@@ -8,7 +8,8 @@ import secrets
 from collections.abc import Iterable, Set
 from typing import NamedTuple
 
-from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, Slurm, SlurmReservation
+from wattlease.adapters.common.ports import HoldSpan, LogPort
+from wattlease.adapters.slurm.ports import OUR_PREFIX, Slurm, SlurmReservation
 
 PLACE_PREFIX = f"{OUR_PREFIX}place-"
 STAIR_PREFIX = f"{OUR_PREFIX}stair-"
@@ -18,23 +19,6 @@ EARLY_S = 10.0
 """It starts this early, and is left alone if it is off by less, as clocks and answers jitter."""
 MAX_HOLDS = 24
 """Slurm tests every waiting job against every reservation."""
-
-
-class HoldSpan(NamedTuple):
-    since: float
-    until: float
-
-
-class Needed(NamedTuple):
-    """When the leader needs starts to be held."""
-
-    events: list[HoldSpan]
-    reserves: list[HoldSpan]
-    """In these an event may begin at any moment, but none has built up a backlog."""
-
-    @property
-    def spans(self) -> list[HoldSpan]:
-        return self.events + self.reserves
 
 
 class NodeHold(NamedTuple):

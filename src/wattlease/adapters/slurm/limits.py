@@ -10,14 +10,13 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
+from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S, Debt, LostTime
+from wattlease.adapters.common.ports import LogPort
 from wattlease.adapters.slurm.holds import is_hold
-from wattlease.adapters.slurm.lost_time import Debt, LostTime
 from wattlease.adapters.slurm.notes import LoanNote, note_of, with_note
 from wattlease.adapters.slurm.ports import (
-    LEAST_OVERTIME_S,
     JobChange,
     JobStep,
-    LogPort,
     Policy,
     QueueEntry,
     Slurm,

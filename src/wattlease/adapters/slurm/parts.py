@@ -1,102 +1,132 @@
-"""Slurm's running jobs, as the cluster is told of them: one job for each server."""
+"""Slurm's running jobs, as the cluster is told of them.
 
-from collections import defaultdict
+A job that has its nodes to itself is one job to the cluster, for each hall and type of server.
+One that shares a node, or is heterogeneous, is a tenant on each of its nodes.
+"""
+
+from collections import Counter
 from collections.abc import Collection, Iterator
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from wattlease.adapters.common.sharing import JobPart, SharedServers, Tenant
 from wattlease.adapters.slurm.ports import QueueEntry
-from wattlease.adapters.slurm.rules import JobRules, within_bounds
-from wattlease.model.jobs import JobSpec
+from wattlease.adapters.slurm.rules import JobRules
+from wattlease.model.jobs import JobSpec, Tenants
 from wattlease.model.parts import cut_into_parts
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
-from wattlease.runner.slurm import PREFIX
-
-MOST_TIED = 20
-"""Jobs that are sliced as one are all named in `external`, which holds 200 characters."""
+from wattlease.runner.slurm import PREFIX, job_ids
 
 
-class JobPart(NamedTuple):
-    """Servers of one type in one hall, of a Slurm job or of several: one job to the cluster."""
-
-    servers: tuple[str, ...]
-    spec: JobSpec
-
-
-def parts_of(
-    jobs: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
-) -> Iterator[JobPart]:
-    """`spared` has the ids of the jobs that must not be slowed."""
-    for unit in _tied(jobs):
-        pauses = {
-            "never" if job.suspended or job.id in spared else rules.pause(job) for job in unit
-        }
-        if "never" not in pauses and len(unit) <= MOST_TIED:
-            yield from _sliced_together(unit, site, rules)
-        else:
-            yield from _one_by_one(unit, spared, site, rules)
+@dataclass(frozen=True)
+class RunningJobs:
+    jobs: list[QueueEntry]
+    ending: list[QueueEntry]
+    """They have been told to end, and draw power until they have gone."""
+    spared: Collection[str]
+    """The ids of those that must not be slowed."""
+    holding: bool
+    """An event is near or in force, so no job may be thawed."""
+    may_share: bool = True
+    """False during an upgrade from a release that knows no tenants."""
 
 
-def _tied(jobs: list[QueueEntry]) -> Iterator[list[QueueEntry]]:
-    """The sets that shared nodes and heterogeneous jobs tie together, oldest job first."""
-    holding = defaultdict(list)
-    for job in jobs:
-        for tie in _ties(job):
-            holding[tie].append(job)
-    seen: set[str] = set()
-    for first in filter(lambda job: job.id not in seen, jobs):
-        unit = [first]
-        seen.add(first.id)
-        for job in unit:
-            for tie in _ties(job):
-                joining = [each for each in holding.pop(tie, ()) if each.id not in seen]
-                seen.update(each.id for each in joining)
-                unit += joining
-        yield sorted(unit, key=lambda job: (job.started_at, int(job.id)))
+def named_jobs(spec: JobSpec) -> Collection[str]:
+    """The ids of the jobs that a pause of this part would stop."""
+    return spec.tenants.sliced if spec.tenants else job_ids(spec.external or "")
 
 
-def _ties(job: QueueEntry) -> tuple[str, ...]:
-    return *job.nodes, f"job {job.whole}"
+class SlurmParts:
+    def __init__(self, site: Site, rules: JobRules) -> None:
+        self._site, self._rules = site, rules
+        self._shared = SharedServers(site, PREFIX, _by_their_ids)
+
+    def wanted(self, running: RunningJobs, registered: Collection[JobPart]) -> Iterator[JobPart]:
+        kept = list(_kept(running, registered))
+        whole = [part for part in kept if not part.spec.tenants]
+        yield from whole
+        taken = {server for part in whole for server in part.servers}
+        in_whole = {id for part in whole for id in named_jobs(part.spec)}
+        kept_on = {part.servers[0]: part.spec for part in kept if part.spec.tenants}
+        leaving = {id for spec in kept_on.values() for id in named_jobs(spec)}
+        jobs = running.jobs + [job for job in running.ending if job.id in leaving]
+        jobs.sort(key=lambda job: (job.started_at, int(job.id)))
+        crowd = _Crowd(jobs)
+        shared = {*kept_on, *crowd.shared_nodes(), *_still_shared(jobs, registered)} - taken
+        tenants = []
+        for job in jobs:
+            nodes, spared = [x for x in job.nodes if x not in taken], job.id in running.spared
+            sliceable = self._rules.pause(job) != "never" and not (job.suspended or spared)
+            if job.het_id or not shared.isdisjoint(nodes):
+                # A part that is kept whole has a phase of its own.
+                sliceable = (sliceable or job.ending) and job.id not in in_whole
+                rule, shares = self._rules.rule(job), {x: crowd.share(job, x) for x in nodes}
+                terms = rule, rule.weight or 1.0, sliceable, spared
+                tenants.append(Tenant(job.id, job.whole, shares, *terms))
+            else:
+                yield from self._own_parts(job, nodes, sliceable, spared)
+        if running.may_share:
+            yield from self._shared.parts(tenants, kept_on)
+
+    def _own_parts(
+        self, job: QueueEntry, nodes: list[str], sliceable: bool, spared: bool
+    ) -> Iterator[JobPart]:
+        for server_type, servers in cut_into_parts(nodes, self._site):
+            if spec := self._rules.spec(job, server_type, len(servers)):
+                if not sliceable:
+                    spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
+                yield JobPart(servers, replace(spec, full_speed=spared))
 
 
-def _one_by_one(
-    unit: list[QueueEntry], spared: Collection[str], site: Site, rules: JobRules
-) -> Iterator[JobPart]:
-    """A shared server goes to the job that came first.
+class _Crowd:
+    """How many jobs each node has, and how many CPUs they take."""
 
-    No job is sliced, since those that it is tied to would wait for it.
+    def __init__(self, jobs: list[QueueEntry]) -> None:
+        self._jobs = Counter(node for job in jobs for node in job.nodes)
+        self._cpus = dict.fromkeys(self._jobs, 0.0)
+        for job in jobs:
+            for node in job.nodes:
+                self._cpus[node] += job.cpus / len(job.nodes)
+
+    def shared_nodes(self) -> Iterator[str]:
+        return (node for node, count in self._jobs.items() if count > 1)
+
+    def share(self, job: QueueEntry, node: str) -> float:
+        """At least an equal one, since a job with few CPUs may have a GPU."""
+        return max(job.cpus / len(job.nodes) / max(self._cpus[node], 1), 1 / self._jobs[node])
+
+
+def _by_their_ids(sliced: list[Tenant], others: list[Tenant]) -> Tenants:
+    return Tenants(tuple(tenant.id for tenant in sliced))
+
+
+def _still_shared(jobs: list[QueueEntry], registered: Collection[JobPart]) -> Iterator[str]:
+    """A server stays shared until its last tenant ends, as others will probably join it again."""
+    ids = {job.id for job in jobs}
+    for part in registered:
+        if part.spec.tenants and not ids.isdisjoint(named_jobs(part.spec)):
+            yield from part.servers
+
+
+def _kept(running: RunningJobs, registered: Collection[JobPart]) -> Iterator[JobPart]:
+    """The parts that may not be let go, on those servers where one of their jobs still is.
+
+    Letting go thaws every job of a part. So it waits for the end of an event, and for a job that
+    has been told to end. It does not wait if a job there must not be slowed.
     """
-    taken: set[str] = set()
-    for job in unit:
-        for server_type, servers in cut_into_parts((x for x in job.nodes if x not in taken), site):
-            if spec := rules.spec(job, server_type, len(servers)):
-                spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
-                yield JobPart(servers, replace(spec, full_speed=job.id in spared))
-        taken.update(job.nodes)
-
-
-def _sliced_together(unit: list[QueueEntry], site: Site, rules: JobRules) -> Iterator[JobPart]:
-    """Every part has the same `external`, and so the same phase, and the gentlest job's pattern."""
-    external = PREFIX + ",".join(job.id for job in unit)
-    nodes = dict.fromkeys(node for job in unit for node in job.nodes)
-    for server_type, servers in cut_into_parts(nodes, site):
-        specs = list(filter(None, (rules.spec(job, server_type, len(servers)) for job in unit)))
-        if not specs:
+    nodes_of = {job.id: job.nodes for job in (*running.jobs, *running.ending)}
+    ending = {job.id for job in running.ending}
+    spared_nodes = {node for id in running.spared for node in nodes_of.get(id, ())}
+    for part in registered:
+        ids = set(named_jobs(part.spec))
+        awaits_upgrade = len(ids) > 1 and not running.may_share
+        if not (running.holding or awaits_upgrade or ids & ending):
             continue
-        counts = [len(set(servers).intersection(job.nodes)) for job in unit]
-        here = [(spec, count) for spec, count in zip(specs, counts, strict=True) if count]
-        sliced = [spec for spec in specs if spec.pause == "slice"]
-        least_run = max((spec.least_run or LEAST_RUN for spec in sliced), default=LEAST_RUN)
-        stalls_s = (spec.longest_stall_s or LONGEST_STALL_S for spec in sliced)
-        stall_s = min(stalls_s, default=LONGEST_STALL_S)
-        spec = replace(
-            max((spec for spec, _ in here), key=lambda it: site.workload_named[it.workload].busy_w),
-            weight=within_bounds(sum(spec.weight * count for spec, count in here) / len(servers)),
-            pause="slice",
-            external=external,
-            least_run=None if least_run == LEAST_RUN else least_run,
-            longest_stall_s=None if stall_s == LONGEST_STALL_S else stall_s,
-        )
-        yield JobPart(servers, spec)
+        if ids.intersection(running.spared) or (
+            part.spec.tenants and spared_nodes & {*part.servers}
+        ):
+            continue
+        in_use = set[str]().union(*(nodes_of.get(id, ()) for id in ids))
+        if servers := tuple(server for server in part.servers if server in in_use):
+            yield part._replace(servers=servers)

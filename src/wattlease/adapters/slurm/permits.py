@@ -6,12 +6,12 @@ overrides ours. `deploy/wattlease-slurm-prolog` keeps each job waiting until the
 
 import re
 
+from wattlease.adapters.common.ports import HoldSpan, LogPort
 from wattlease.adapters.slurm.grants import StartGrants
-from wattlease.adapters.slurm.holds import LINGER_S, HoldSpan
+from wattlease.adapters.slurm.holds import LINGER_S
 from wattlease.adapters.slurm.parsing import PROLOG_S
 from wattlease.adapters.slurm.ports import (
     JobChange,
-    LogPort,
     QueueEntry,
     Slurm,
     SlurmError,

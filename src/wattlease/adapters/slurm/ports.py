@@ -1,24 +1,20 @@
-"""What the adapter needs of Slurm and of the cluster."""
+"""What the adapter needs of Slurm."""
 
 import math
 import re
-from collections.abc import Collection, Hashable, Sequence
+from collections.abc import Collection, Hashable
 from typing import Protocol
 
 from msgspec import Struct, field
 
-from wattlease.model.api import ExternalPause, Occupied
-from wattlease.model.jobs import JobSpec
-from wattlease.model.views import Holds, JobView, Page, Reservation, Status
+from wattlease.model.ports import SchedulerError
 
 OUR_PREFIX = "wattlease-"
 YEAR_MIN = 365 * 24 * 60
 """Slurm gives this limit to some jobs that have none, and squeue prints no higher one."""
-LEAST_OVERTIME_S = 300.0
-"""What Slurm must let a job run past its limit, if we are to slow it. A takeover needs seconds."""
 
 
-class SlurmError(Exception):
+class SlurmError(SchedulerError):
     """A Slurm command failed, took too long or printed something unexpected."""
 
 
@@ -274,34 +270,3 @@ class Slurm(Protocol):
 
     def end_step(self, step: JobStep, limit_min: int) -> None:
         """Give it back a limit that it has reached."""
-
-
-class ClusterApi(Protocol):
-    """The part of the API client that is used. Each call may raise `ApiError`."""
-
-    def status(self) -> Status: ...
-
-    def jobs(
-        self, *, state: str | None = None, affected: bool = False, offset: int = 0, limit: int = 100
-    ) -> Page[JobView]: ...
-
-    def submit_job(self, id: str, spec: JobSpec, servers: tuple[str, ...] = ()) -> JobView: ...
-
-    def finish_job(self, id: str, servers: tuple[str, ...] = ()) -> JobView: ...
-
-    def report_occupancy(self, occupied: Sequence[Occupied], fault: str | None = None) -> Holds: ...
-
-    def reserve_start(
-        self,
-        workload: str,
-        servers: int,
-        *,
-        pause: ExternalPause = "never",
-        time_limit_s: float | None = None,
-        shares: bool = False,
-        full_speed: bool = False,
-    ) -> Reservation: ...
-
-
-class LogPort(Protocol):
-    def __call__(self, event: str, **fields: object) -> None: ...

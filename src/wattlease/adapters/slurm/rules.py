@@ -8,31 +8,23 @@ from typing import Annotated, NamedTuple, cast
 import msgspec
 from msgspec import Meta, Struct, field
 
+from wattlease.adapters.common.rules import (
+    DEFAULT_PAUSE,
+    Rule,
+    Weight,
+    WorkloadChooser,
+    check_workloads,
+    within_bounds,
+)
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
-from wattlease.model.jobs import LEAST_WEIGHT, MOST_WEIGHT, JobSpec, Name
-from wattlease.model.names import Spellings
+from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
-Weight = Annotated[float, Meta(gt=0, le=MOST_WEIGHT)]
-DEFAULT_PAUSE: ExternalPause = "slice"
-
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
-
-
-class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    weight: Weight | None = None
-    workload: Name | None = None
-    pause: ExternalPause | None = None
-    least_run: Annotated[float, Meta(ge=0.01, le=1)] | None = None
-    longest_stall_s: Annotated[float, Meta(ge=0.1, le=3600)] | None = None
-
-    def under(self, other: "Rule") -> "Rule":
-        """With whatever the other rule sets."""
-        return msgspec.structs.replace(self, **msgspec.to_builtins(other))
 
 
 class Pausing(NamedTuple):
@@ -66,9 +58,7 @@ def slurm_settings(site: Site) -> SlurmSettings:
     rules = {"slurm.default": settings.default}
     rules |= {f"slurm.partitions.{name}": rule for name, rule in settings.partitions.items()}
     rules |= {f"slurm.qos.{name}": rule for name, rule in settings.qos.items()}
-    for key, rule in rules.items():
-        if rule.workload is not None and rule.workload not in site.workload_named:
-            raise ValueError(f"{key}.workload: the site has no workload {rule.workload!r}")
+    check_workloads(rules, site)
     return settings
 
 
@@ -79,26 +69,18 @@ def read_comment(comment: str) -> Rule:
     return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
 
 
-def within_bounds(weight: float) -> float:
-    """The nearest weight that the cluster takes."""
-    return min(max(weight, LEAST_WEIGHT), MOST_WEIGHT)
-
-
 class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
-        by_draw = sorted(site.workloads, key=lambda workload: workload.busy_w)
-        self._hungriest = {workload.server_type: workload.name for workload in by_draw}
+        self._workloads = WorkloadChooser(site)
 
     def spec(self, job: QueueEntry, server_type: str, servers: int) -> JobSpec | None:
         """None if the site declares no workload for this type of server."""
-        rule = self._rule(job)
-        named = self._site.workload_named.get(rule.workload or "")
-        fits = named is not None and named.server_type == server_type
-        workload = rule.workload if fits else self._hungriest.get(server_type)
+        rule = self.rule(job)
+        workload = self._workloads.choose(server_type, rule.workload)
         if workload is None:
             return None
         pause = self.pause(job)
@@ -113,7 +95,7 @@ class JobRules:
         )
 
     def pause(self, job: QueueEntry) -> ExternalPause:
-        return self._rule(job).pause or DEFAULT_PAUSE
+        return self.rule(job).pause or DEFAULT_PAUSE
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
         """What it will allow at least, in whichever of its partitions it starts."""
@@ -147,7 +129,7 @@ class JobRules:
 
     def _takes_slices(self, job: QueueEntry) -> bool:
         """Those of a job that says nothing, or deeper ones."""
-        rule = self._rule(job)
+        rule = self.rule(job)
         gentler = (rule.least_run or 0) > LEAST_RUN or (
             rule.longest_stall_s or inf
         ) < LONGEST_STALL_S
@@ -161,7 +143,7 @@ class JobRules:
             return str(error)
         return None
 
-    def _rule(self, job: QueueEntry) -> Rule:
+    def rule(self, job: QueueEntry) -> Rule:
         rule, counted = self._own_rule(job), self._counted.get(job.handle)
         if counted is None or counted.pause == "never" or job.state == "PENDING":
             return rule
@@ -174,15 +156,10 @@ class JobRules:
             rule = rule.under(settings.partitions.get(partition, Rule()))
         rule = rule.under(settings.qos.get(job.qos, Rule()))
         if not self.complaint(job):
-            most = max(rule.weight or 1.0, settings.max_comment_weight or 0.0)
-            rule = rule.under(self._comment(job))
-            rule = rule.under(Rule(weight=min(rule.weight or 1.0, most)))
+            rule = rule.under_owners(self._comment(job), settings.max_comment_weight)
         # Slurm may tell any job to end, and a frozen one could not save before it was killed.
         return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 
     def _comment(self, job: QueueEntry) -> Rule:
         rule = read_comment(job.comment) if self._settings.comments else Rule()
-        workload = rule.workload and Spellings(self._site.workload_named)(rule.workload)
-        if workload is not None and workload not in self._site.workload_named:
-            raise ValueError(f"the site has no workload {workload!r}")
-        return rule.under(Rule(workload=workload))
+        return rule.checked(self._site)

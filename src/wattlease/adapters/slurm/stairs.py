@@ -4,7 +4,8 @@ Each group of servers has a reservation that outlasts the last group's. So Slurm
 backlog within the ramp limit. A live adapter lifts them all with the hold.
 """
 
-from wattlease.adapters.slurm.holds import HoldSpan, NodeHold
+from wattlease.adapters.common.ports import HoldSpan
+from wattlease.adapters.slurm.holds import NodeHold
 from wattlease.model.site import Site
 
 STAIR_S = 90.0

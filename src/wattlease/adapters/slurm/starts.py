@@ -4,6 +4,8 @@ import math
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
+from wattlease.adapters.common.ports import HoldSpan, LogPort, Needed
+from wattlease.adapters.common.registry import Registered
 from wattlease.adapters.slurm.admission import QueueAdmission
 from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
@@ -12,8 +14,6 @@ from wattlease.adapters.slurm.holds import (
     LINGER_S,
     PLACE_PREFIX,
     STAIR_PREFIX,
-    HoldSpan,
-    Needed,
     NodeHold,
     Reserver,
     bounded,
@@ -21,8 +21,7 @@ from wattlease.adapters.slurm.holds import (
     is_place,
     is_stair,
 )
-from wattlease.adapters.slurm.ports import OUR_PREFIX, LogPort, QueueEntry, Slurm, SlurmReservation
-from wattlease.adapters.slurm.registry import Registered
+from wattlease.adapters.slurm.ports import OUR_PREFIX, QueueEntry, Slurm, SlurmReservation
 from wattlease.adapters.slurm.stairs import stairs
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import Turns

@@ -8,7 +8,8 @@ import math
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from wattlease.adapters.slurm.ports import LEAST_OVERTIME_S, JobStep, QueueEntry, Slurm
+from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S
+from wattlease.adapters.slurm.ports import JobStep, QueueEntry, Slurm
 
 LIFT_MIN = 300 * 24 * 60
 """Added to a limit to lift it. A step has no comment, so the sum is its own record."""

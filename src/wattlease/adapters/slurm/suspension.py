@@ -6,7 +6,7 @@ A suspended job's clock stops, so a start that no event's hold reaches can still
 import math
 from bisect import bisect_left
 
-from wattlease.adapters.slurm.holds import HoldSpan
+from wattlease.adapters.common.ports import HoldSpan
 from wattlease.adapters.slurm.notes import allowed_end
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.view import SlurmView

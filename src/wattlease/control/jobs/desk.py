@@ -11,6 +11,7 @@ from wattlease.control.jobs.other_scheduler import OtherScheduler
 from wattlease.control.jobs.placement import Placement
 from wattlease.control.jobs.roll_call import RollCaller
 from wattlease.control.jobs.sleep import SleepManager
+from wattlease.control.jobs.tenants import TenantTeller
 from wattlease.control.jobs.time_limits import TimeKeeper
 from wattlease.control.metering.history import History
 from wattlease.control.power.gate import GATED
@@ -44,6 +45,7 @@ class JobDesk:
         )
         self.checkpoints = Checkpoints(*site, grants, copies, ramp, decisions, clock, outbox)
         self.roll_call = RollCaller(allocations, term.server_table, grants, copies, decisions)
+        self.tenants = TenantTeller(allocations, grants)
         self.time_limits = TimeKeeper(allocations, decisions, clock, now)
         self.placement = Placement(*site, *promises, decisions, rng, now)
         self.scheduler = OtherScheduler(inventory, history, *promises, ramp, clock, ledger, now)
@@ -65,6 +67,7 @@ class JobDesk:
         """Make the instances that run agree with the ledger, and end those that are over."""
         self.roll_call.tick(view)
         self.instances.tick(view, self.evacuation.sleepy, self.evacuation.promised.owed)
+        self.tenants.tick(view)
         self.time_limits.tick(view)
         self.scheduler.tick(view.now)
 
@@ -94,6 +97,8 @@ class JobDesk:
                 self.instances.failures.hear(server, reply, now)
             case tasks.Stopped():
                 self.instances.stopped(server, reply, now)
+            case tasks.TenantsSet():
+                self.tenants.confirmed(server, reply)
             case tasks.Described():
                 self.roll_call.described(server, reply)
             case tasks.ShutDownFailed():

@@ -36,6 +36,8 @@ ANSWER_S = 14.0
 """An answer takes up to 10 s from the stop, and may have to be asked for again."""
 ROOM_S = 4.0
 """Slices wait this long for raises to give back the ramp's room. Then fewer are chosen."""
+SHARED_AGAIN_S = 1800.0
+"""A shared server's tenants change, so its stop is measured again about this often."""
 LEAST_SPAN = 10
 """A job that draws under this many of its meter's deviations above idle would show only noise."""
 
@@ -77,6 +79,8 @@ class StopProber:
         self._tries = Tries(allocations.inventory.count)
         self._tried = allocations.token.copy()
         """By server: the instance that `_tries` is about."""
+        self._again_at = np.full(allocations.inventory.count, NEVER)
+        """By shared server. Until it has been measured again, its last figures count."""
         self._due = False
         self._looked_at = LONG_AGO
 
@@ -108,6 +112,8 @@ class StopProber:
         """
         now, allocations = snapshot.now, self._allocations
         self._tries.forget(self._tried != allocations.token)
+        if snapshot.allocations.has_external:
+            self._plan_repeats(now)
         self._tried = allocations.token.copy()
         for server, question in list(self._open.items()):
             gone = allocations.token[server] != question.task.token or not snapshot.staying[server]
@@ -136,7 +142,16 @@ class StopProber:
             # Fans have wound down by now, which they will not have at an event's deadline.
             left = max(measure.left, job.stop.left)
             measure = StopMeasure(measure.lag_s, left, measure.overrun_s)
+        if len(question.paused):
+            self._again_at[server] = NEVER
         self._found.setdefault(question.kind, []).append(StopSample(question.job, measure))
+
+    def _plan_repeats(self, now: LeaseTime) -> None:
+        """At scattered times, so that the site's load does not dip."""
+        self._again_at[self._tried != self._allocations.token] = NEVER
+        unplanned = (self._allocations.tenants_revision >= 0) & (self._again_at == NEVER)
+        for server in np.flatnonzero(unplanned).tolist():
+            self._again_at[server] = now + SHARED_AGAIN_S * self._rng.uniform(0.5, 1.5)
 
     def _log(self) -> None:
         if self not in self._decisions:
@@ -174,7 +189,8 @@ class StopProber:
         allocations, units, now = snapshot.allocations, snapshot.units, snapshot.now
         heads = units.heads
         owed = units.pausable & snapshot.staying[heads]
-        owed &= units.sum_parts(allocations.stops.unknown.astype(float)) > 0
+        unknown = units.sum_parts(allocations.stops.unknown.astype(float)) > 0
+        owed &= unknown | (self._again_at[heads] < now)
         owed &= units.duty < 1  # Such slices have no stop between them.
         if not (owed := owed & self._tries.allowed(now)[heads]).any():
             return False

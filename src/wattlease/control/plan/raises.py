@@ -143,7 +143,7 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
         idle_w = inventory.idle_w[at]
         lowest_w = idle_w + (was_w - idle_w) * draws.duty * rippling(draws)
         quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
-        was_w = select(resumes, draws.stopped_w(from_w), was_w)
+        was_w = select(resumes, draws.with_quiet_tenants.stopped_w(from_w), was_w)
     return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
 
 

@@ -12,7 +12,7 @@ from wattlease.control.servers.phases import Phases
 from wattlease.control.servers.traits import Traits, can_pause_together, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
-from wattlease.model.jobs import REHEARSAL_S, JobSpec
+from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
 
 
 class AllocationStamp(NamedTuple):
@@ -85,12 +85,14 @@ class Allocations(JobColumns):
             self._misfits.pop(job.number, None)
             self._vacate(job)
             return
-        if len(self.servers_of.get(job.number, ())) > len(job.servers):
+        if len(self.servers_of.get(job.number, ())) > len(job.servers) or self._is_repriced(job):
             self._vacate(job)
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
         if job.stop is not None:
             self._own_stop[:, servers[0]] = job.stop.values
+        if job.spec.tenants:
+            self._follow_tenants(job.spec.tenants, servers[0])
         if job.spec.on_exit:
             self._follow_rehearsal(job, servers)
         self._set_traits(servers[0], saves_fail=job.saves_fail)
@@ -106,6 +108,18 @@ class Allocations(JobColumns):
             self.checkpoint_due[servers[0]] = -NEVER if job.asks else due
             saved = job.checkpoint and job.checkpoint.token == job.token
             self.saved_s[servers[0]] = job.checkpoint_at.timestamp() if saved else -NEVER
+
+    def _is_repriced(self, job: JobRecord) -> bool:
+        """Whether an amendment has given it another weight or workload."""
+        spec = job.spec
+        known = self._parts.get(spec.external, {}).get(job.number, spec) if spec.external else spec
+        return (known.weight, known.workload) != (spec.weight, spec.workload)
+
+    def _follow_tenants(self, tenants: Tenants, server: int) -> None:
+        self.tenants_revision[server] = tenants.revision
+        if self.unsliced_share[server] != np.float32(tenants.unsliced_share):
+            self.unsliced_share[server] = tenants.unsliced_share
+            self.layout += 1
 
     def _follow_rehearsal(self, job: JobRecord, servers: list[int]) -> None:
         traits = traits_of(job.spec, self.inventory.site, job.rehearsal == "passed")
@@ -188,6 +202,7 @@ class Allocations(JobColumns):
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
         self._own_stop[:, servers[0]] = np.nan
         self.unrehearsed[at] = self.left_alone[at] = False
+        self.tenants_revision[at], self.unsliced_share[at] = -1, 0
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
         self._traits[servers[0]], self._unit_head[servers[0]] = tuple(Traits()), servers[0]
         self.layout += 1

@@ -129,6 +129,7 @@ class DrawModels:
         """For estimates: each job wants what it has been seen to."""
         self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
         """For servers that were stopped and not read since, which a baseline must not overstate."""
+        self.most = self.most.beside_unsliced(allocations.unsliced_share)
         for part in (*stop, self.most, self.likely, self.least):
             freeze(part)
 

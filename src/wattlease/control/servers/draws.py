@@ -44,6 +44,8 @@ class Draws:
     stop: StopCurve
     settle_s: float
     """How long a draw takes to follow a stop or a resume, once that has taken hold."""
+    least_left: Floats | None = None
+    """What a stop was seen to leave, where `stop.left` allows for tenants that may draw more."""
 
     def __getitem__(self, servers: Ints) -> "Draws":
         """Of only these servers."""
@@ -52,9 +54,26 @@ class Draws:
         capless, blind, empty = (pick(x, servers) for x in (self.capless, self.blind, self.empty))
         duty, phase_s = pick(self.duty, servers), pick(self.phase_s, servers)
         stop = StopCurve(*(pick(each, servers) for each in self.stop))
-        return Draws(
-            rest_w, low_w, high_w, capless, blind, empty, duty, phase_s, stop, self.settle_s
-        )
+        least_left = None if self.least_left is None else pick(self.least_left, servers)
+        stopping = duty, phase_s, stop, self.settle_s, least_left
+        return Draws(rest_w, low_w, high_w, capless, blind, empty, *stopping)
+
+    def beside_unsliced(self, share: Floats) -> "Draws":
+        """With this share of each server's draw going on through a stop, if that is more."""
+        if not share.any():
+            return self
+        stop = self.stop._replace(left=np.maximum(self.stop.left, share))
+        return replace(self, stop=stop, least_left=self.stop.left)
+
+    @property
+    def with_quiet_tenants(self) -> "Draws":
+        """As if unsliced tenants drew only what was seen. Slices and resumes then rise most."""
+        return self if self.least_left is None else self._with_quiet_tenants
+
+    @derived
+    def _with_quiet_tenants(self) -> "Draws":
+        left = np.minimum(self.stop.left, 1.0 if self.least_left is None else self.least_left)
+        return replace(self, stop=self.stop._replace(left=left), least_left=None)
 
     @derived
     def as_rated(self) -> "Draws":
@@ -130,7 +149,7 @@ class Draws:
         if self._stops_fully:
             return Pulses(*np.zeros((4, units.count)))
         slicing = paused & self.sliced & ~self.blind
-        return self._pulses(units, cap_w * slicing, slicing)
+        return self.with_quiet_tenants._pulses(units, cap_w * slicing, slicing)
 
     @remembered
     def _pulses(self, units: Groups, cap_w: Floats, slicing: Mask) -> Pulses:

@@ -45,6 +45,10 @@ class JobColumns:
         """By another scheduler's name for a job: its placed parts, by their numbers."""
         self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
         """At a job's first server: what its own stop gave, if that has been measured."""
+        self.tenants_revision = np.full(count, -1)
+        """-1 unless the server is shared."""
+        self.unsliced_share = np.zeros(count, np.float32)
+        """The most of its draw above idle that may belong to tenants that no pause stops."""
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.checkpoint_every_s = np.zeros(count)

@@ -1,24 +1,39 @@
-"""The time that Slurm's jobs have lost to us, and have yet to be given."""
+"""The time that a scheduler's jobs have lost to us, and have yet to be given."""
 
 import math
-from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple, Protocol
 
-from wattlease.adapters.slurm.holds import HoldSpan
-from wattlease.adapters.slurm.ports import LEAST_OVERTIME_S, QueueEntry
-from wattlease.adapters.slurm.view import SlurmView
+from wattlease.adapters.common.ports import HoldSpan
 from wattlease.model.api import LOAN_LEAD_S, lent_from
 from wattlease.model.views import JobView, Status
 
+LEAST_OVERTIME_S = 300.0
+"""How long a job must be able to run past its limit, if we are to slow it. It then outlives a
+takeover, which needs seconds."""
 PASSING_S = 30.0
 """Outside an event, less is a job's ordinary ramp up or the measuring of its stop: no loan."""
 GAP_POLLS = 5
 """A takeover leaves a gap of these and some seconds. After one that is `PASSING_S` longer, every
 job counts as slowed in it. Overtime covers what a shorter one hides."""
 AHEAD_S = 300.0
-"""An event is lent this far ahead, so that slurmctld gets few requests. Nothing is taken back."""
+"""An event is lent this far ahead, to spare the scheduler requests. Nothing is taken back."""
 RAMP_BACK_S = 60.0
 """Jobs that nobody watched are taken to have been slowed for this long after an event."""
+
+
+class Borrower(Protocol):
+    """A running job."""
+
+    @property
+    def id(self) -> str: ...
+
+    @property
+    def whole(self) -> str:
+        """Jobs that have the same wait for one another."""
+
+    @property
+    def nodes(self) -> tuple[str, ...]: ...
 
 
 class Debt(NamedTuple):
@@ -61,14 +76,14 @@ class LostTime:
 
     def watch(
         self,
-        view: SlurmView,
-        jobs: list[QueueEntry],
+        now: float,
+        jobs: Sequence[Borrower],
         events: list[HoldSpan],
         affected: list[JobView],
         capped: set[str],
     ) -> None:
         """`affected` are the jobs that the leader slows, and `capped` more servers that it caps."""
-        now, last = view.now, self._watched_at
+        last = self._watched_at
         if now - last > self._gap_s:
             during = (HoldSpan(since, min(until + RAMP_BACK_S, now)) for since, until in events)
             unseen = [HoldSpan(max(since, last), until) for since, until in during if last < until]
@@ -76,15 +91,16 @@ class LostTime:
             last = now
         event = event_in_force(events, now)
         until = min(event.until, last + AHEAD_S) if event else now + 1
-        for id, since in self._slowed(view, affected, capped, event is not None, last).items():
+        self._note_slowed(affected, capped, last)
+        for id, since in self._slowed(jobs, event is not None, now).items():
             self._add([id], HoldSpan(max(since, event.since) if event else since, until))
         self._watched_at = now
 
-    def guess(self, view: SlurmView, jobs: list[QueueEntry]) -> None:
+    def guess(self, now: float, jobs: Sequence[Borrower]) -> None:
         """With no leader, leases lapse and pauses last, so any job may be losing time."""
-        if view.now - self._watched_at > self._gap_s:
-            self._add((job.id for job in jobs), self._unwatched(view.now))
-            self._watched_at = view.now
+        if now - self._watched_at > self._gap_s:
+            self._add((job.id for job in jobs), self._unwatched(now))
+            self._watched_at = now
 
     def debt(self, id: str, paid_until: float, now: float) -> Debt | None:
         """What is due now to a job or step that has been paid up to that moment."""
@@ -113,21 +129,15 @@ class LostTime:
         for id in ids:
             self._spans.setdefault(id, []).extend(spans)
 
-    def _slowed(
-        self,
-        view: SlurmView,
-        affected: list[JobView],
-        capped: Collection[str],
-        in_event: bool,
-        last: float,
-    ) -> dict[str, float]:
-        """Since when, by job id. A job waits for its slowest node, and so do its components."""
-        now, known = view.now, self._slowed_since
+    def _note_slowed(self, affected: list[JobView], capped: Collection[str], last: float) -> None:
         nodes = {*capped, *(node for job in affected for node in job.servers)}
-        self._slowed_since = {node: known.get(node, last) for node in nodes}
+        self._slowed_since = {node: self._slowed_since.get(node, last) for node in nodes}
+
+    def _slowed(self, jobs: Sequence[Borrower], in_event: bool, now: float) -> dict[str, float]:
+        """Since when, by job id. A job waits for its slowest node, and so do its components."""
         since = {x: at for x, at in self._slowed_since.items() if in_event or now - at >= PASSING_S}
         began: dict[str, float] = {}
-        for job in view.jobs:
+        for job in jobs:
             for node in since.keys() & job.nodes:
                 began[job.whole] = min(began.get(job.whole, now), since[node])
-        return {job.id: began[job.whole] for job in view.jobs if job.whole in began}
+        return {job.id: began[job.whole] for job in jobs if job.whole in began}

@@ -4,9 +4,10 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from wattlease.adapters.slurm.ports import ClusterApi, LogPort, SlurmError
+from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_FAULT_CHARS, Occupied
+from wattlease.model.ports import SchedulerError
 from wattlease.model.site import Site
 
 REPEAT_S = 30.0
@@ -31,7 +32,7 @@ class Faults:
         self._by_step.clear()
 
     def report(self, cluster: ClusterApi, site: Site, now: float) -> None:
-        """For a pass in which Slurm could not be read."""
+        """For a pass in which the scheduler could not be read."""
         with self.trying("report_fault", now):
             cluster.report_occupancy([Occupied(tuple(site.index_of), None)], self.text)
 
@@ -39,8 +40,8 @@ class Faults:
     def trying(self, step: str, now: float) -> Iterator[None]:
         try:
             yield
-        except (ApiError, SlurmError) as error:
-            if isinstance(error, SlurmError) or error.code != "unavailable":
+        except (ApiError, SchedulerError) as error:
+            if isinstance(error, SchedulerError) or error.code != "unavailable":
                 self._by_step[step] = str(error).encode(errors="replace").decode()
             self._complain(step, now, why=str(error))
         except Exception as error:  # It would end every adapter in turn, and with them all loans.

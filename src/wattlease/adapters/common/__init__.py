@@ -1,0 +1,1 @@
+"""What every scheduler's adapter does: take turns, register jobs, and count the time they lose."""

@@ -1,0 +1,163 @@
+"""Servers that several jobs share, as the cluster is told of them.
+
+Each such server is one job in the ledger, which lists its *tenants*: the scheduler's jobs on it.
+Servers that a gang spans have the same `external`, so the leader moves them as one unit.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from wattlease.adapters.common.lockstep import locksteps
+from wattlease.adapters.common.rules import Rule, WorkloadChooser, within_bounds
+from wattlease.control import ramp_limit
+from wattlease.model.jobs import SHARED, JobSpec, Tenants
+from wattlease.model.site import Site
+from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
+
+SHARE_STEPS = 20
+"""An unsliced share is rounded up to a twentieth, so that small changes stay out of the log."""
+
+
+class JobPart(NamedTuple):
+    """Servers of one type in one hall, which are one job to the cluster."""
+
+    servers: tuple[str, ...]
+    spec: JobSpec
+
+
+class Tenant(NamedTuple):
+    id: str
+    gang: str
+    """Tenants that have the same must run at the same moments."""
+    shares: Mapping[str, float]
+    """By server: the most of its draw above idle that may be this tenant's."""
+    rule: Rule
+    weight: float
+    sliceable: bool
+    full_speed: bool = False
+
+
+Naming = Callable[[list[Tenant], list[Tenant]], Tenants]
+"""Says which of a server's tenants are sliced and which are not, in words that its agent knows."""
+
+
+class SharedServers:
+    def __init__(self, site: Site, prefix: str, naming: Naming) -> None:
+        self._prefix, self._naming = prefix + SHARED, naming
+        self._workloads = WorkloadChooser(site)
+        self._type_of = {server.name: server.type for server in site.servers}
+        pulses_w = {kind.name: kind.min_cap_w - kind.idle_w for kind in site.server_types}
+        self._pulse_w = {server.name: pulses_w[server.type] for server in site.servers}
+        self._most_w = ramp_limit.largest_pulse_w(site)
+
+    def parts(self, tenants: list[Tenant], kept: Mapping[str, JobSpec]) -> list[JobPart]:
+        """One for each server of these tenants, who are given oldest first.
+
+        The servers in `kept` must not be thawed, so they keep the unit and the pattern they have.
+        """
+        tenants_on: dict[str, list[Tenant]] = defaultdict(list)
+        servers_of: dict[str, set[str]] = defaultdict(set)
+        for tenant in tenants:
+            for server in filter(self._type_of.__contains__, tenant.shares):
+                tenants_on[server].append(tenant)
+                servers_of[tenant.gang].add(server)
+        spanning = {gang: servers for gang, servers in servers_of.items() if len(servers) > 1}
+        whole = {tenant.gang for tenant in tenants if not tenant.sliceable}
+        terms = self._terms(tenants_on, spanning, whole, kept)
+        homes = {gang: _home(terms[x] for x in servers) for gang, servers in spanning.items()}
+        homes |= dict.fromkeys(whole)
+        parts = (self._part(x, here, terms[x], homes) for x, here in tenants_on.items())
+        return sorted(filter(None, parts), key=lambda part: (part.spec.external, part.servers))
+
+    def _terms(
+        self,
+        tenants_on: Mapping[str, list[Tenant]],
+        spanning: Mapping[str, set[str]],
+        whole: set[str],
+        kept: Mapping[str, JobSpec],
+    ) -> dict[str, JobSpec]:
+        """By server: what it has in common with the rest of its unit."""
+        terms, kept_names = {}, {spec.external for spec in kept.values()}
+        for name, servers in self._units(tenants_on, spanning).items():
+            # To join a unit that is being sliced could make it too large for that.
+            external = self._prefix + name + "+" * (self._prefix + name in kept_names)
+            spec = JobSpec("", external=external, tenants=Tenants(in_gang=len(servers) > 1))
+            rules = {x.rule for at in servers for x in tenants_on[at] if x.gang not in whole}
+            terms.update(dict.fromkeys(servers, _gentlest(spec, rules, self._fits(servers))))
+        return {**terms, **kept}
+
+    def _units(
+        self, tenants_on: Mapping[str, list[Tenant]], spanning: Mapping[str, set[str]]
+    ) -> dict[str, list[str]]:
+        """Each is named for its oldest gang, or else for its only server."""
+        name_of: dict[str, str] = {}
+        gangs_on: dict[str, list[str]] = defaultdict(list)
+        for gang, servers in spanning.items():
+            if not self._fits(servers):  # It is only capped, but its servers still swing together.
+                name_of = dict.fromkeys(servers, gang) | name_of
+        for gang, servers in spanning.items():
+            for server in servers.difference(name_of):
+                gangs_on[server].append(gang)
+        age = {gang: rank for rank, gang in enumerate(spanning)}
+        for each in locksteps(gangs_on, self._pulse_w, self._most_w):
+            name_of.update(dict.fromkeys(each.servers, min(each.gangs, key=age.__getitem__)))
+        units = defaultdict(list)
+        for server in tenants_on:
+            units[name_of.get(server, f"on-{server}")].append(server)
+        return units
+
+    def _fits(self, servers: Iterable[str]) -> bool:
+        return sum(map(self._pulse_w.__getitem__, servers)) <= self._most_w
+
+    def _part(
+        self, server: str, here: list[Tenant], terms: JobSpec, homes: Mapping[str, str | None]
+    ) -> JobPart | None:
+        """`homes` has the unit in which each gang is sliced. None if its type has no workload."""
+        workload = self._workloads.choose(self._type_of[server], *{x.rule.workload for x in here})
+        if workload is None:
+            return None
+        if any(tenant.full_speed for tenant in here):
+            terms = replace(_gentlest(terms, set(), fits=False), full_speed=True)
+        sliced: list[Tenant] = []
+        others: list[Tenant] = []
+        for tenant in here:
+            in_step = homes.get(tenant.gang, terms.external) == terms.external
+            (sliced if in_step and _bears(tenant.rule, terms) else others).append(tenant)
+        named = self._naming(sliced, others)
+        share = named.unsliced_share + sum(tenant.shares[server] for tenant in others)
+        share = min(math.ceil(share * SHARE_STEPS - 1e-9) / SHARE_STEPS, 1.0)
+        in_gang = bool(terms.tenants and terms.tenants.in_gang)
+        tenants = replace(named, unsliced_share=share, in_gang=in_gang)
+        weight = within_bounds(sum(tenant.weight for tenant in here))
+        return JobPart((server,), replace(terms, workload=workload, weight=weight, tenants=tenants))
+
+
+def _home(terms: Iterable[JobSpec]) -> str | None:
+    """The unit that has most of a gang's servers. At two phases the gang would never run."""
+    counts = Counter(spec.external or "" for spec in terms if spec.pause == "slice")
+    return max(sorted(counts), key=counts.__getitem__, default=None)
+
+
+def _gentlest(spec: JobSpec, rules: set[Rule], fits: bool) -> JobSpec:
+    """With slices that all these rules allow. With no rule, there is nothing to slice."""
+    if not (rules and fits):
+        return replace(spec, pause="never", least_run=None, longest_stall_s=None)
+    least_run = max(rule.least_run or LEAST_RUN for rule in rules)
+    stall_s = min(rule.longest_stall_s or LONGEST_STALL_S for rule in rules)
+    return replace(
+        spec,
+        least_run=None if least_run == LEAST_RUN else least_run,
+        longest_stall_s=None if stall_s == LONGEST_STALL_S else stall_s,
+    )
+
+
+def _bears(rule: Rule, spec: JobSpec) -> bool:
+    return (
+        spec.pause == "slice"
+        and (rule.least_run or LEAST_RUN) <= (spec.least_run or LEAST_RUN)
+        and (rule.longest_stall_s or LONGEST_STALL_S) >= (spec.longest_stall_s or LONGEST_STALL_S)
+    )
