@@ -50,7 +50,9 @@ PERIOD, RUN, PHASE = range(12, 15)
 CLOCK_ERROR = 15
 SHIFT = 16
 """By how much the agent has shifted the pattern's phase."""
-REALS = 17
+UNSLICED = 17
+"""The share of the job's draw that belongs to tenants that no pause stops."""
+REALS = 18
 
 UP, OFF, BOOTING = range(3)
 

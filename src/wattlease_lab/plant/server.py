@@ -73,6 +73,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
     board.reals[at.PERIOD][column], board.reals[at.RUN][column] = pattern.period_s, pattern.run_s
     board.reals[at.PHASE][column], board.reals[at.SHIFT][column] = pattern.phase_s, 0.0
+    board.reals[at.UNSLICED][column] = 0.0
 
 
 class PlantServer:
@@ -249,9 +250,9 @@ class PlantServer:
         self._board.reals[at.SHIFT][self._column] = shift_s
 
     def set_tenants(self, tenants: Tenants) -> bool:
-        """The plant runs a server's tenants as one program, so this changes no draw."""
-        if self._start:
-            self._start = replace(self._start, spec=replace(self._start.spec, tenants=tenants))
+        """Tenants that are left alone draw all of their share. With none, the share is unused."""
+        share = tenants.unsliced_share if tenants.left_alone else 0.0
+        self._board.reals[at.UNSLICED][self._column] = share
         return True
 
     def save(self, number: int, hold: bool) -> None:

@@ -518,7 +518,7 @@ def test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node(yard):
     world = OnRealSlurm()
     world.run()
     [view] = world.cluster.live
-    assert (view.spec.pause, view.spec.external) == ("slice", f"slurm:{','.join(jobs)}")
+    assert world.sliced() == {"g1": jobs}
     runner = yard.runner("g1")
     runner.launch(replace(yard.start(view.spec), pattern=pattern_of(view.spec)))
     pause(runner)

@@ -64,15 +64,18 @@ def test_a_job_is_split_by_hall_and_type_and_foreign_nodes_are_left_out(world):
     assert {view.spec.workload for view in world.cluster.live} == {"train", "solve"}
 
 
-def test_jobs_that_share_a_node_are_sliced_as_one_until_one_is_alone(world):
+def test_jobs_that_share_a_node_are_sliced_in_step_and_the_end_of_one_changes_no_other(world):
     world.slurm.add(1, "g1")
     world.run()
     world.slurm.add(2, "g1", "g2")
     world.run()
-    assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
+    assert world.registered() == [("slurm:@2", "g1", "slice"), ("slurm:@2", "g2", "slice")]
+    assert world.sliced() == {"g1": ["1", "2"], "g2": ["2"]}
+    before = [view.id for view in world.cluster.live]
     del world.slurm.jobs["1"]
     world.run()
-    assert world.registered() == [("slurm:2", "g1", "g2", "slice")]
+    assert world.sliced() == {"g1": ["2"], "g2": ["2"]}
+    assert [view.id for view in world.cluster.live] == before
 
 
 def test_a_changed_comment_cannot_thaw_a_job_during_an_event(world):

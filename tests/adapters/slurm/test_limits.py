@@ -184,9 +184,9 @@ def test_a_job_that_can_be_lent_no_time_is_neither_paused_nor_capped(world, caus
     slurm.unchangeable = {"1"} if cause == "refusal" else set()
     world.cluster.begin_event(600)
     world.run(6)
-    specs = {it.spec.external: (it.spec.pause, it.spec.full_speed) for it in world.cluster.live}
+    specs = {it.servers[0]: (it.spec.pause, it.spec.full_speed) for it in world.cluster.live}
     spared = ("never", True)
-    assert specs == {"slurm:1": spared, "slurm:2": spared, "slurm:3": ("slice", False)}
+    assert specs == {"g1": spared, "g2": spared, "g3": ("slice", False)}
 
 
 def test_a_change_that_times_out_is_no_refusal_and_thaws_nothing(world):

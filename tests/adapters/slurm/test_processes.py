@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.runner.harness import eventually, pause, scan
-from wattlease.model.jobs import JobSpec
+from wattlease.model.jobs import JobSpec, Tenants
 from wattlease.runner.brakes import SignalBrake
 from wattlease.runner.groups import Cgroup
 from wattlease.runner.slurm import EXTERN_STEP, SlurmJob
@@ -192,3 +192,22 @@ def test_a_task_that_runs_its_own_sshd_is_sliced_by_signals_which_leave_that_awa
     brake = sliced.brake()
     eventually(lambda: brake.hold(True, True) and work.status() == psutil.STATUS_STOPPED)
     assert not sliced.frozen() and sshd.status() != psutil.STATUS_STOPPED
+
+
+def test_a_shared_server_slices_only_the_tenants_that_it_was_last_told_of(node, yard):
+    first, kept = node.job, node.step(WORK, node="shared")
+    node.job = second = str(int(first) + 1)
+    spared = node.step(WORK, node="shared")
+    runner = yard.runner("shared")
+    runner.launch(yard.start(JobSpec("w", external="slurm:@on-shared", tenants=Tenants((first,)))))
+    pause(runner)
+    eventually(lambda: node.stopped() == [kept])
+    assert runner.set_tenants(Tenants((second,), revision=2))
+    assert runner.set_tenants(Tenants((first, second), revision=1))
+
+    def stopped_within_a_period():
+        return {each for _ in range(50) for each in time.sleep(0.05) or node.stopped()}
+
+    eventually(lambda: stopped_within_a_period() == {spared})
+    runner.resume()
+    assert eventually(lambda: not node.stopped())

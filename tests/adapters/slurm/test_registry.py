@@ -19,12 +19,12 @@ def tied(world):
 
 
 def test_a_job_that_ends_in_an_event_frees_none_that_was_tied_to_it(tied):
-    [before] = tied.cluster.live
+    before = [view.id for view in tied.cluster.live if view.servers != ("g3",)]
     del tied.slurm.jobs["2"]
     tied.run(20)
-    assert tied.cluster.live == [before]
+    assert [view.id for view in tied.cluster.live] == before
     tied.run(12)
-    assert tied.registered() == [("slurm:1", "g1", "g2", "slice")]
+    assert tied.sliced() == {"g1": ["1"], "g2": ["1"]}
 
 
 def test_the_server_that_it_leaves_gets_a_job_which_is_registered(tied):
@@ -105,7 +105,7 @@ def test_nor_does_it_once_another_job_has_come_and_gone(world, visitor, restart)
     world.run(2)
     world.slurm.add(2, "g1", limit_min=1, runs_s=60, comment=visitor)
     world.run(65)
-    assert world.registered() == [("slurm:1", "g1", "slice")]
+    assert world.sliced() == {"g1": ["1"]}
 
 
 @pytest.mark.parametrize("started", [True, False])
@@ -135,7 +135,8 @@ def test_a_job_that_is_joined_before_a_booking_is_registered_as_it_now_is(world)
     world.run()
     world.slurm.add(2, "g1", comment="wattlease:pause=never")
     world.run(2)
-    assert world.registered() == [("slurm:1", "g1", "never")]
+    [view] = world.cluster.live
+    assert (view.spec.tenants.sliced, view.spec.tenants.unsliced_share) == (("1",), 0.5)
 
 
 @pytest.mark.parametrize("in_s", [0, 30])
@@ -167,7 +168,7 @@ def test_a_job_that_is_told_to_end_before_an_event_thaws_none_that_is_tied_to_it
     world.run()
     world.slurm.change("2", state="COMPLETING")
     world.run(2)
-    assert world.registered() == [("slurm:1,2", "g1", "g2", "slice")]
+    assert world.sliced() == {"g1": ["1"], "g2": ["1", "2"]} and len(world.cluster.views) == 2
 
 
 def test_jobs_that_an_earlier_release_registered_stay_so_while_their_first_loans_wait(

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, World
+from wattlease.model.jobs import JobSpec
 
 
 @pytest.fixture
@@ -14,41 +15,94 @@ def specs(world):
     return {view.servers: view.spec for view in world.cluster.live}
 
 
-def test_jobs_that_share_a_server_are_one_with_the_gentlest_pattern_and_both_weights(world):
+def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights(world):
     world.slurm.add(1, "g1", "g2", comment="wattlease:least_run=0.1,workload=infer")
     world.slurm.add(2, "g2", "g5", comment="wattlease:least_run=0.5,longest_stall_s=1")
     world.slurm.add(3, "g3", comment="wattlease:least_run=0.1")
     world.run()
-    hall_a, hall_b, alone = (specs(world)[key] for key in (("g1", "g2"), ("g5",), ("g3",)))
-    for spec in (hall_a, hall_b):
-        assert (spec.pause, spec.external) == ("slice", "slurm:1,2")
+    *tied, alone = (specs(world)[name,] for name in ("g1", "g2", "g5", "g3"))
+    for spec in tied:
+        assert (spec.pause, spec.external, spec.tenants.in_gang) == ("slice", "slurm:@1", True)
         assert (spec.least_run, spec.longest_stall_s) == (0.5, 1)
-    assert (hall_a.weight, hall_a.workload, hall_b.weight) == (1.5, "train", 1)
+    assert [(x.weight, x.workload) for x in tied] == [(1, "infer"), (2, "train"), (1, "train")]
     assert (alone.external, alone.least_run) == ("slurm:3", 0.1)
 
 
-@pytest.mark.parametrize(
-    "other",
-    [{"comment": "wattlease:pause=never"}, {"state": "SUSPENDED"}, {"preempted": True}],
-)
-@pytest.mark.parametrize(("node", "het_id"), [("g2", ""), ("g3", "1")])
-def test_one_job_that_allows_no_slices_keeps_all_that_are_tied_to_it_whole(
-    world, other, node, het_id
-):
-    world.slurm.add(1, "g1", "g2", het_id=het_id)
-    world.slurm.add(2, node, het_id=het_id, **other)
+NEVER = {"comment": "wattlease:pause=never"}
+
+
+@pytest.mark.parametrize("other", [NEVER, {"state": "SUSPENDED"}])
+def test_a_job_that_allows_no_slices_is_left_alone_and_offers_allow_for_its_share(world, other):
+    world.slurm.add(1, "g1", "g2", cpus=2)
+    world.slurm.add(2, "g2", cpus=3, **other)
+    world.run()
+    assert world.sliced() == {"g1": ["1"], "g2": ["1"]}
+    assert [specs(world)[x,].tenants.unsliced_share for x in ("g1", "g2")] == [0, 0.75]
+
+
+@pytest.mark.parametrize("other", [NEVER, {"state": "SUSPENDED"}, {"preempted": True}])
+def test_one_component_that_allows_no_slices_keeps_the_others_whole(world, other):
+    world.slurm.add(1, "g1", "g2", het_id="1")
+    world.slurm.add(2, "g3", het_id="1", **other)
     world.run()
     assert {spec.pause for spec in specs(world).values()} == {"never"}
 
 
-def test_too_many_jobs_to_name_are_only_capped(world):
-    for number in range(MOST_TIED):
+def test_a_job_that_must_not_be_slowed_keeps_those_on_its_nodes_whole(world):
+    world.slurm.add(1, "g1", "g2")
+    world.slurm.add(2, "g2", preempted=True)
+    world.run()
+    assert {spec.pause for spec in specs(world).values()} == {"never"}
+
+
+def test_any_number_of_jobs_on_a_server_are_sliced(world):
+    for number in range(300):
         world.slurm.add(67_000_000 + number, "g1")
     world.run()
-    assert specs(world)["g1",].pause == "slice" and len(specs(world)["g1",].external) <= 200
-    world.slurm.add(68_000_000, "g1")
+    assert len(world.sliced()["g1"]) == 300
+
+
+def test_a_chain_of_gangs_that_is_too_large_for_one_phase_is_cut():
+    world = World(ramp_mw_per_s=0.021)  # It has room for the slices of two servers.
+    for number in range(1, 5):
+        world.slurm.add(number, f"g{number}", f"g{number + 1}")
     world.run()
-    assert specs(world)["g1",].pause == "never"
+    assert world.sliced() == {
+        "g1": ["1"],
+        "g2": ["1", "2"],
+        "g3": [],
+        "g4": ["3", "4"],
+        "g5": ["4"],
+    }
+    assert len({spec.external for spec in specs(world).values()}) == 3
+
+
+def test_newcomers_in_an_event_thaw_nobody_and_no_gang_is_sliced_at_two_phases(world):
+    for number, node in enumerate(("g1", "g1", "g2", "g2"), 1):
+        world.slurm.add(number, node)
+    world.run()
+    world.cluster.begin_event(30)
+    world.run()
+    world.slurm.add(5, "g1")
+    world.slurm.add(6, "g1", comment="wattlease:least_run=0.5")
+    world.slurm.add(7, "g1", "g2")
+    world.run(2)
+    assert len(world.cluster.views) == 2
+    assert world.sliced() == {"g1": ["1", "2", "5", "7"], "g2": ["3", "4"]}
+    world.run(30)
+    assert world.sliced() == {"g1": ["1", "2", "5", "6", "7"], "g2": ["3", "4", "7"]}
+
+
+def test_jobs_that_an_earlier_release_tied_stay_so_until_the_upgrade_is_over(world):
+    world.slurm.add(1, "g1")
+    world.slurm.add(2, "g1")
+    world.cluster.submit_job("old", JobSpec("train", external="slurm:1,2"), ("g1",))
+    world.cluster.format = 4
+    world.run(3)
+    assert world.registered() == [("slurm:1,2", "g1", "slice")]
+    world.cluster.format = 5
+    world.run(2)
+    assert world.registered() == [("slurm:@on-g1", "g1", "slice")]
 
 
 def test_the_end_of_one_tenant_thaws_no_other_in_an_event_and_all_are_lent_time(world):
@@ -60,7 +114,7 @@ def test_the_end_of_one_tenant_thaws_no_other_in_an_event_and_all_are_lent_time(
     assert world.running() == ["1", "2"]
     del world.slurm.jobs["1"]
     world.run(5)
-    assert len(world.cluster.views) == 1 and world.registered() == [("slurm:1,2", "g1", "slice")]
+    assert len(world.cluster.views) == 1 and world.sliced() == {"g1": ["2"]}
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from wattlease.cli.site import proposal
 from wattlease.model import api, packing
 from wattlease.model.api import Caller, Problem
 from wattlease.model.calls import REMEMBERED_S, Call
-from wattlease.model.jobs import JobSpec
+from wattlease.model.jobs import JobSpec, Tenants
 from wattlease.model.relay_pairs import pairs_of, with_relays
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Relay
@@ -155,6 +155,12 @@ def early_finish(site):
     site.do(api.SubmitJob("j", JobSpec("work", external="slurm:1"), (site.silence(),)))
 
 
+def early_job_amendment(site):
+    spec = JobSpec("work", external="slurm:@1", tenants=Tenants(("1",)))
+    yield api.AmendJob("j", JobSpec("work", external="slurm:@1", tenants=Tenants(revision=1)))
+    site.do(api.SubmitJob("j", spec, (site.silence(),)))
+
+
 def checkpoint(site):
     yield api.CheckpointJob("job-1")
 
@@ -283,6 +289,7 @@ STORIES = [
     Story(api.CancelJob, early_job_cancel),
     Story(api.RestartJob, needless_restart),
     Story(api.FinishJob, early_finish),
+    Story(api.AmendJob, early_job_amendment),
     Story(api.CheckpointJob, checkpoint),
     Story(api.MoveJob, move),
     Story(api.DrainNode, drain),

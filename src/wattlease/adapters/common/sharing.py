@@ -81,10 +81,13 @@ class SharedServers:
         kept: Mapping[str, JobSpec],
     ) -> dict[str, JobSpec]:
         """By server: what it has in common with the rest of its unit."""
-        terms, kept_names = {}, {spec.external for spec in kept.values()}
+        terms, kept_in = {}, defaultdict(set)
+        for server, spec in kept.items():
+            kept_in[spec.external].add(server)
         for name, servers in self._units(tenants_on, spanning).items():
-            # To join a unit that is being sliced could make it too large for that.
-            external = self._prefix + name + "+" * (self._prefix + name in kept_names)
+            external = self._prefix + name
+            if external in kept_in and not self._fits(kept_in[external].union(servers)):
+                external += "+"  # To join would make a unit that is being sliced too large for it.
             spec = JobSpec("", external=external, tenants=Tenants(in_gang=len(servers) > 1))
             rules = {x.rule for at in servers for x in tenants_on[at] if x.gang not in whole}
             terms.update(dict.fromkeys(servers, _gentlest(spec, rules, self._fits(servers))))
@@ -138,8 +141,9 @@ class SharedServers:
 
 def _home(terms: Iterable[JobSpec]) -> str | None:
     """The unit that has most of a gang's servers. At two phases the gang would never run."""
-    counts = Counter(spec.external or "" for spec in terms if spec.pause == "slice")
-    return max(sorted(counts), key=counts.__getitem__, default=None)
+    sliced = (spec for spec in terms if spec.pause == "slice")
+    counts = Counter((not (x.tenants and x.tenants.in_gang), x.external or "") for x in sliced)
+    return max(sorted(counts), key=counts.__getitem__)[1] if counts else None
 
 
 def _gentlest(spec: JobSpec, rules: set[Rule], fits: bool) -> JobSpec:

@@ -373,6 +373,21 @@ def spread_jobs(rng: Random, plan: SimPlan) -> SimPlan:
     return _with_jobs(plan, (replace(spread, spread=True, least_run=like.least_run), *others))
 
 
+def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
+    """Sliced jobs are another scheduler's, and share servers with tenants that come and go."""
+
+    def shared(job: JobGroup) -> JobGroup:
+        lasts = job.arrive_s is None and job.work_s is None
+        if job.pause != "default" or job.told or not (lasts and job.registered):
+            return job
+        return replace(job, unsliced_share=rng.choice((0.0, 0.1, 0.25)))
+
+    span_s = max((each.at_s + each.hold_s for each in plan.scenario.events), default=30)
+    orders = (Order("tenants", rng.uniform(0, min(span_s, 120))) for _ in range(rng.randint(3, 20)))
+    plan = _with_jobs(plan, tuple(map(shared, plan.scenario.jobs)))
+    return replace(plan, orders=(*plan.orders, *orders))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -396,5 +411,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     told_programs: 0.15,
     mass_cancel: 0.12,
     spread_jobs: 0.2,
+    shared_servers: 0.15,
 }
 """In the order in which they apply, each with the share of runs that has it."""
