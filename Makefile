@@ -24,7 +24,7 @@ test-lowest: $(LOWEST)/installed
 # The full tests start whole clusters.
 test-all: CORES_PER_WORKER = 2
 test-all: MOST_WORKERS = 12
-test-all: $(VENV)/installed-all
+test-all: $(VENV)/installed-all .venv/kubernetes/installed
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
 lint: lint-rules lint-format lint-types lint-imports
@@ -60,6 +60,14 @@ $(LOWEST)/installed: pyproject.toml
 	$(PYTHON) -m venv --clear $(LOWEST)
 	grep -oE '[A-Za-z0-9._-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' >$(LOWEST)/bounds.txt
 	$(LOWEST)/bin/pip install -q --disable-pip-version-check -c $(LOWEST)/bounds.txt -e ".[test,bench]"
+	touch $@
+
+# Unpacked and not installed, so that no containerd starts on this machine.
+.venv/kubernetes/installed:
+	rm -rf $(@D)
+	micromamba create -y -q -p $(abspath $(@D)) -c conda-forge etcd kubernetes-server=1.34 kubernetes-node=1.34 kubernetes-client=1.34
+	cd $(@D) && apt-get download -qq containerd runc containernetworking-plugins busybox-static
+	cd $(@D) && for package in *.deb; do dpkg -x $$package debian && rm $$package || exit 1; done
 	touch $@
 
 $(VENV)/installed-lint: pyproject.toml | $(BIN)/pip

@@ -1,6 +1,9 @@
 """`wattlease slurm`."""
 
+import time
+
 from wattlease.cli import places
+from wattlease.cli.adapters import adapter_name, repeat, stop_on_signals
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, fail
@@ -12,12 +15,6 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     Run it on two or more hosts, as a Slurm administrator, with an operator token. One is active,
     and the others stand by.
     """
-    import os
-    import signal
-    import socket
-    import threading
-    import time
-
     from wattlease.adapters.slurm.adapter import SlurmAdapter
     from wattlease.adapters.slurm.commands import SlurmCommands
     from wattlease.adapters.slurm.ports import SlurmError
@@ -29,24 +26,19 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
         settings = slurm_settings(site)
     if "slurm" not in site.sections:
         fail(f"{site_file} has no [slurm] table, without which events switch idle servers off")
-    slurm, log, stop = SlurmCommands(), Log("slurm"), threading.Event()
+    slurm, log = SlurmCommands(), Log("slurm")
     try:
         policy, nodes = slurm.policy(), {node.name for node in slurm.nodes()}
     except SlurmError as error:
         fail(str(error), Exit.UNAVAILABLE)
     if nodes.isdisjoint(site.index_of):
         fail(f"no Slurm node has the name of a server in {site_file}")
-    for number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(number, lambda *_: stop.set())
+    stop = stop_on_signals()
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
     if not policy.has_our_prolog:
         log("no_prolog", why="without wattlease-slurm-prolog, a few starts can pass the holds")
     with connect(config) as client:
-        name = f"{socket.gethostname()}:{os.getpid()}"
-        adapter = SlurmAdapter(name, site, settings, slurm, client, log)
-        while not stop.is_set():
-            next_at = time.monotonic() + settings.poll_s
-            adapter.step(time.time())
-            stop.wait(next_at - time.monotonic())
+        adapter = SlurmAdapter(adapter_name(), site, settings, slurm, client, log)
+        repeat(adapter.step, settings.poll_s, stop)
         adapter.stop(time.time())
     log("stopped")

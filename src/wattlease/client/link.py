@@ -16,9 +16,13 @@ from yarl import URL
 
 from wattlease.api.errors import ApiError, Error
 from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, LEADER_HEADER, TIME_HEADER, Route
-from wattlease.model.api import FinishJob, Request, ReserveStart, SubmitJob
+from wattlease.model.api import FinishJob, ReportOccupancy, Request, ReserveStart, SubmitJob
 
-_LATER_FIELDS: dict[type, str] = {FinishJob: "servers", ReserveStart: "full_speed"}
+_LATER_FIELDS: dict[type, tuple[str, ...]] = {
+    FinishJob: ("servers",),
+    ReserveStart: ("full_speed", "server_share"),
+    ReportOccupancy: ("gate_open",),
+}
 """Left out unless they are set: during an upgrade a controller that lacks them would refuse."""
 KEEP_ALIVE_S = 600.0
 ENDLESS = ("time_limit_s", "left_s")
@@ -50,8 +54,9 @@ def encode(route: Route, request: Request) -> Message:
         if not fields[name]:
             raise ApiError("invalid", f"the {name} is empty")
     rest = {name: value for name, value in fields.items() if name not in route.path_fields}
-    if (later := _LATER_FIELDS.get(type(request))) and not rest[later]:
-        del rest[later]
+    for later in _LATER_FIELDS.get(type(request), ()):
+        if not rest[later]:
+            del rest[later]
     try:
         path = route.path.format_map({name: _segment(fields[name]) for name in route.path_fields})
         if route.has_body:

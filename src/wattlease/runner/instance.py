@@ -7,6 +7,7 @@ from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
@@ -15,6 +16,8 @@ from wattlease.runner.slurm import SlurmJob
 def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
     if record.boot != procfs.boot_id():
         return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
+    if record.pods is not None:
+        return NodePods(record.pods)
     if record.external is not None:
         return SlurmJob(record.external, server, folder.note, folder.read_tenants)
     if record.cgroup is not None:

@@ -13,10 +13,11 @@ from pathlib import Path
 
 import msgspec
 
-from wattlease.runner.brakes import brake_for
+from wattlease.runner.brakes import Brake, brake_for
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import InstanceRecord, RankFolder
 from wattlease.runner.instance import group_of
+from wattlease.runner.pods import NodePods
 from wattlease.runner.slicing import (
     FOLDER_VARIABLE,
     MEMORY_VARIABLE,
@@ -44,7 +45,7 @@ class Slicer:
         record = msgspec.json.decode(self._record_file.read_bytes(), type=InstanceRecord)
         self._ours = record.external is None
         self._group = group_of(record, self._folder, slices.server)
-        self._brake = brake_for(self._group, BELL)
+        self._brake = self._make_brake()
         self._begun = False
         self._marker_is_wrong = threading.Event()
         self._calendar = TrustedCalendar(
@@ -53,6 +54,13 @@ class Slicer:
         offset_s, shifting = self._calendar.offset_s(), slicing.shifting()
         self._timetable = Timetable(slices.pattern, offset_s - shifting.former_s)
         self._timetable.follow(offset_s - shifting.shift_s, shifting.at)
+
+    def _make_brake(self) -> Brake:
+        if not isinstance(self._group, NodePods):
+            return brake_for(self._group, BELL)
+        from wattlease.runner.pod_brake import PodBrake  # No other slicer needs HTTPS or YAML.
+
+        return PodBrake(self._group, self._folder, self._slices.server, self._slices.pattern)
 
     def run(self) -> None:
         _name(WAITING)

@@ -357,7 +357,7 @@ class FakeCluster:
         view.state = view.state if servers else "stopping"
         self._reach()
 
-    def reserve_start(self, workload, servers, full_speed=False, **terms):
+    def reserve_start(self, workload, servers, full_speed=False, server_share=None, **terms):
         self.asked.append((servers, *terms.values(), *["full speed"] * full_speed))
         if self.grants == 0 or servers > self.most_servers:
             return Reservation(False, "no room")

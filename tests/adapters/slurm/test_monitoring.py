@@ -33,7 +33,7 @@ def text_of(status: views.Status) -> str:
     "words",
     [
         'Event [b]"peak" in hall0 is at risk: too many servers are silent',
-        "Slurm adapter is not reporting",
+        "scheduler's adapter is not reporting",
         "7 of the servers draw power for no known job",
         "not believed: it reads a third",
     ],

@@ -4,7 +4,8 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple, Protocol
 
-from wattlease.adapters.common.ports import HoldSpan
+from wattlease.adapters.common.ports import ClusterApi, HoldSpan
+from wattlease.adapters.common.registry import external_jobs
 from wattlease.model.api import LOAN_LEAD_S, lent_from
 from wattlease.model.views import JobView, Status
 
@@ -74,7 +75,24 @@ class LostTime:
         """Another adapter need not look further back than this."""
         return min([self._watched_at, *(min(spans).since for spans in self._spans.values())])
 
-    def watch(
+    def ask(
+        self,
+        cluster: ClusterApi,
+        prefix: str,
+        jobs: Sequence[Borrower],
+        unregistered: set[str],
+        now: float,
+    ) -> Status:
+        """Find out from the leader which jobs it slows, and note what they lose."""
+        status = cluster.status()
+        affected = external_jobs(cluster, prefix, affected=True) if jobs else []
+        events = event_spans(status, now)
+        # An event caps the servers of jobs that the cluster has not been told of.
+        capped = unregistered if event_in_force(events, now) else set()
+        self._watch(now, jobs, events, affected, capped)
+        return status
+
+    def _watch(
         self,
         now: float,
         jobs: Sequence[Borrower],
@@ -87,19 +105,19 @@ class LostTime:
         if now - last > self._gap_s:
             during = (HoldSpan(since, min(until + RAMP_BACK_S, now)) for since, until in events)
             unseen = [HoldSpan(max(since, last), until) for since, until in during if last < until]
-            self._add((job.id for job in jobs), *unseen, self._unwatched(now))
+            self.add((job.id for job in jobs), *unseen, self._unwatched(now))
             last = now
         event = event_in_force(events, now)
         until = min(event.until, last + AHEAD_S) if event else now + 1
         self._note_slowed(affected, capped, last)
         for id, since in self._slowed(jobs, event is not None, now).items():
-            self._add([id], HoldSpan(max(since, event.since) if event else since, until))
+            self.add([id], HoldSpan(max(since, event.since) if event else since, until))
         self._watched_at = now
 
     def guess(self, now: float, jobs: Sequence[Borrower]) -> None:
         """With no leader, leases lapse and pauses last, so any job may be losing time."""
         if now - self._watched_at > self._gap_s:
-            self._add((job.id for job in jobs), self._unwatched(now))
+            self.add((job.id for job in jobs), self._unwatched(now))
             self._watched_at = now
 
     def debt(self, id: str, paid_until: float, now: float) -> Debt | None:
@@ -125,7 +143,7 @@ class LostTime:
         """A longer gap is past what overtime covers, and a day's would take jobs into bookings."""
         return HoldSpan(max(self._watched_at, now - LEAST_OVERTIME_S), now)
 
-    def _add(self, ids: Iterable[str], *spans: HoldSpan) -> None:
+    def add(self, ids: Iterable[str], *spans: HoldSpan) -> None:
         for id in ids:
             self._spans.setdefault(id, []).extend(spans)
 

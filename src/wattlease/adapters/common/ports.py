@@ -49,7 +49,9 @@ class ClusterApi(Protocol):
 
     def finish_job(self, id: str, servers: tuple[str, ...] = ()) -> JobView: ...
 
-    def report_occupancy(self, occupied: Sequence[Occupied], fault: str | None = None) -> Holds: ...
+    def report_occupancy(
+        self, occupied: Sequence[Occupied], fault: str | None = None, gate_open: bool = False
+    ) -> Holds: ...
 
     def reserve_start(
         self,
@@ -60,6 +62,7 @@ class ClusterApi(Protocol):
         time_limit_s: float | None = None,
         shares: bool = False,
         full_speed: bool = False,
+        server_share: float | None = None,
     ) -> Reservation: ...
 
 

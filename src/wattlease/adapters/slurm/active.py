@@ -3,9 +3,8 @@
 from contextlib import suppress
 
 from wattlease.adapters.common.faults import Faults
-from wattlease.adapters.common.lost_time import LostTime, event_in_force, event_spans
+from wattlease.adapters.common.lost_time import LostTime
 from wattlease.adapters.common.ports import ClusterApi, Needed
-from wattlease.adapters.common.registry import external_jobs
 from wattlease.adapters.slurm.gate import ReservationGate
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.limits import TimeLimits
@@ -103,7 +102,8 @@ class ActiveAdapter:
         with trying("read_status", now):
             # A second wait for a cluster that does not answer would cost us the seat.
             if needed or self._faults.refused("report"):
-                status = self._watch(view, ours)
+                unknown = self._registry.unregistered(view.free_at)
+                status = self._lost.ask(self._cluster, PREFIX, ours, unknown, now)
         with trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, ours)
@@ -122,16 +122,6 @@ class ActiveAdapter:
         answer = self._cluster.report_occupancy(occupied, self._faults.text)
         self.heard_at = view.now
         return Needed.of(answer, view.now)
-
-    def _watch(self, view: SlurmView, ours: list[QueueEntry]) -> Status:
-        status = self._cluster.status()
-        affected = external_jobs(self._cluster, PREFIX, affected=True)
-        events = event_spans(status, view.now)
-        # An event caps the servers of jobs that the cluster has not been told of.
-        in_event = event_in_force(events, view.now)
-        unknown = self._registry.unregistered(view.free_at) if in_event else set()
-        self._lost.watch(view.now, ours, events, affected, unknown)
-        return status
 
     def _register(self, view: SlurmView, ours: list[QueueEntry], status: Status) -> None:
         """No promise may count on slowing a job until Slurm has been seen to take a loan for it."""

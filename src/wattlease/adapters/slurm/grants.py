@@ -4,17 +4,15 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.slurm.limits import why_unlendable
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
-from wattlease.api.errors import ApiError
-from wattlease.model.api import GRANT_LIFE_S, ExternalPause
+from wattlease.model.api import GRANT_LIFE_S, ExternalPause, ReserveStart
 from wattlease.model.site import Site
 
-REFUSALS_PER_PASS = 5
-"""Each question makes the leader test every commitment."""
 ASK_AGAIN_S = 5.0
 
 
@@ -121,20 +119,8 @@ class StartGrants:
     def _ask(self, question: Question, now: float) -> bool:
         workload, servers, pause, for_s, shares, full_speed = question
         limit_s = for_s if 0 < for_s < math.inf else None
-        try:
-            granted = self._cluster.reserve_start(
-                workload,
-                servers,
-                pause=pause,
-                time_limit_s=limit_s,
-                shares=shares,
-                full_speed=full_speed,
-            ).granted
-        except ApiError as error:
-            if error.code != "invalid":
-                raise
-            granted = False
-            self._log("not_granted", workload=workload, why=error.message)
+        request = ReserveStart(workload, servers, pause, limit_s, shares, full_speed)
+        granted = is_granted(request, self._cluster, self._log)
         if not granted:
             self._refused_at[question] = now
         return granted

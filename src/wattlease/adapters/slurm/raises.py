@@ -1,7 +1,8 @@
 """A limit that somebody raises into a booking needs a grant, as a start with that limit would."""
 
+from wattlease.adapters.common.grants import REFUSALS_PER_PASS
 from wattlease.adapters.common.ports import HoldSpan, LogPort
-from wattlease.adapters.slurm.grants import REFUSALS_PER_PASS, StartGrants
+from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.notes import allowed_end, is_raised
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.view import SlurmView

@@ -11,7 +11,7 @@ from wattlease.model.names import Spellings
 
 _PLACES = (
     (("server_types", "name"), ("workloads", "server_type")),
-    (("workloads", "name"), ("slurm", "workload")),
+    (("workloads", "name"), ("slurm", "workload"), ("kubernetes", "workload")),
     (("stores", "hall"),),
 )
 """Each kind of name, by table and key. `ServerCollector` sees to those of the servers."""

@@ -1,6 +1,7 @@
 """Jobs that the schedule must count though the ledger has them on no server."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
 
@@ -134,6 +135,7 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
     inventory, units, allocations = snapshot.inventory, snapshot.units, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []
+    tenants: dict[str, float] = defaultdict(float)
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
@@ -144,7 +146,9 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         free = unused & ~snapshot.has_job
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
         places = [free_ones[: request.servers]]
-        if request.shares:
+        if request.shares and request.server_share:
+            tenants[request.workload] += request.servers * request.server_share
+        elif request.shares:
             hosts = np.flatnonzero((fits & allocations.pausable)[units.parts.heads])
             sizes = units.size[units.of_part]
             hosts = hosts[np.argsort(-sizes[hosts], kind="stable")[: request.servers]]
@@ -159,4 +163,21 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
                 unused[servers] = False
                 end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
                 arrivals.append(Arrival(spec, servers.tolist(), end))
-    return arrivals
+    return [*arrivals, *_thinly_spread(tenants, snapshot, scope)]
+
+
+def _thinly_spread(
+    tenants: dict[str, float], snapshot: SiteSnapshot, scope: int
+) -> Iterator[Arrival]:
+    """`tenants` are in servers' worth, by workload.
+
+    They cost most if every sliced server gets a little, as one that gets much is held by its cap.
+    """
+    inventory, draws = snapshot.inventory, snapshot.draws
+    for workload, servers in tenants.items():
+        kind = inventory.type_index[inventory.site.workload_named[workload].server_type]
+        gives = draws.stopped_w(inventory.min_cap_w) < draws.running_w(inventory.min_cap_w) - 1
+        gives &= snapshot.allocations.pausable & inventory.within(scope)
+        alike = gives & (inventory.type == kind)
+        if len(hosts := np.flatnonzero(alike if alike.any() else gives)):
+            yield Arrival(JobSpec(workload), hosts.tolist(), share=servers / len(hosts))

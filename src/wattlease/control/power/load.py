@@ -34,6 +34,8 @@ class Arrival(NamedTuple):
     """Where its slices will begin, if that has been chosen."""
     stop: StopMeasure | None = None
     """What its stop gave, if it has run before and was measured."""
+    share: float = 0.0
+    """If set, it only joins the jobs on these servers, as an unsliced tenant of this size."""
 
 
 @dataclass(frozen=True)
@@ -117,13 +119,28 @@ class Load:
         )
 
     def beside(self, arrivals: Iterable[Arrival], snapshot: SiteSnapshot) -> "Load":
+        load, jobs = self, []
+        for arrival in arrivals:
+            if arrival.share:
+                load = load._with_tenant(arrival)
+            else:
+                jobs.append(arrival)
+        return load._with_jobs(jobs, snapshot)
+
+    def _with_tenant(self, tenant: Arrival) -> "Load":
+        at, left, ends_at = tenant.servers, self.draws.stop.left.copy(), self.ends_at.copy()
+        left[at] = np.minimum(left[at] + tenant.share, 1)
+        ends_at[at] = np.maximum(ends_at[at], tenant.ends_at)
+        return replace(self, draws=self.draws.beside_unsliced(left), ends_at=ends_at)
+
+    def _with_jobs(self, arrivals: list[Arrival], snapshot: SiteSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
         site, inventory = snapshot.inventory.site, snapshot.inventory
         servers: list[int] = []
         labels: list[int] = []
         rows: list[tuple[float, ...]] = []
         stops: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at, phase_s, measure in arrivals:
+        for spec, its_servers, ends_at, phase_s, measure, _ in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
             stop = snapshot.allocations.stops.of(measure, spec.pause == "slice")

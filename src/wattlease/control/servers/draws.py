@@ -63,7 +63,7 @@ class Draws:
         if not share.any():
             return self
         stop = self.stop._replace(left=np.maximum(self.stop.left, share))
-        return replace(self, stop=stop, least_left=self.stop.left)
+        return replace(self, stop=stop, least_left=self.with_quiet_tenants.stop.left)
 
     @property
     def with_quiet_tenants(self) -> "Draws":

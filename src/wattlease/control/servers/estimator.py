@@ -274,6 +274,7 @@ class Estimator:
             & self._inventory.may_sleep,
             ends_at=np.minimum(allocations.ends_s - offset_s, scheduler.ends_at),
             scheduler_silent=scheduler.is_silent(now),
+            gate_open=scheduler.gate_open,
             unlent_until=scheduler.unlent_until(now, allocations.has_external),
             overcount_j=self._changes.take_overcount_j(),
         )

@@ -44,10 +44,10 @@ class Inventory:
         self.served = [np.array(site.served_by(relay), int) for relay in range(len(site.relays))]
         self.digest = site.digest
         """Worked out now, and not as the first relay calls."""
-        self.may_sleep = has_switches and "slurm" not in site.sections
+        table = site.sections.get("slurm", site.sections.get("kubernetes"))
+        self.may_sleep = has_switches and table is None
         """Another scheduler would go on giving work to servers that we had switched off."""
-        slurm = site.sections.get("slurm")
-        self.scheduler_poll_s: float | None = None if slurm is None else slurm.get("poll_s", 1.0)
+        self.scheduler_poll_s: float | None = None if table is None else table.get("poll_s", 1.0)
         """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = "site_meter" in site.sections.get("devices", {})
         self._everywhere = self.within(WHOLE_SITE)

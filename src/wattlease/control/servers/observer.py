@@ -1,5 +1,7 @@
 """The only keeper of what is known about each server."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from wattlease.control.arrays import Floats
@@ -41,6 +43,7 @@ class Observer:
     def hear_scheduler(self, report: ReportOccupancy, now: LeaseTime) -> None:
         if not report.fault:
             self._scheduler = SchedulerReport.of(self._allocations.inventory, report.occupied, now)
+        self._scheduler = replace(self._scheduler, gate_open=report.gate_open)
 
     def observe(self, now: LeaseTime, measured: Measurements) -> SiteSnapshot:
         """Take in all that has been heard, and keep what it teaches."""

@@ -36,6 +36,8 @@ class SchedulerReport:
     occupied: Mask
     ends_at: Floats
     """By server: when that scheduler's time limits will have emptied it."""
+    gate_open: bool = False
+    """Its jobs start unasked, until its adapter hears of a hold and closes the gate."""
 
     @classmethod
     def of(

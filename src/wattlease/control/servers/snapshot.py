@@ -69,6 +69,8 @@ class SiteSnapshot:
     ends_at: Floats
     """When a time limit ends what runs there."""
     scheduler_silent: bool
+    gate_open: bool
+    """The other scheduler's adapter last said that its jobs start unasked."""
     unlent_until: LeaseTime
     """While its adapter is silent: the last of the other scheduler's time limits."""
     overcount_j: Floats

@@ -1,0 +1,73 @@
+# Gives each new pod a scheduling gate, while the ConfigMap wattlease/gate lists its namespace.
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicy
+metadata: {name: wattlease-gate}
+spec:
+  failurePolicy: Fail
+  reinvocationPolicy: Never
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    namespaceSelector:
+      matchExpressions:
+        - {key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, wattlease]}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}
+  matchConditions:
+    - name: gate-is-closed
+      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+    - name: needs-the-scheduler  # Kubernetes refuses a gate on a pod that names its node.
+      expression: object.spec.?nodeName.orValue('') == ''
+    - name: is-no-system-pod
+      expression: >-
+        !object.spec.?priorityClassName.orValue('').startsWith('system-')
+        && !object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind == 'DaemonSet')
+    - name: lacks-the-gate
+      expression: "!object.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')"
+  mutations:
+    - patchType: ApplyConfiguration
+      applyConfiguration:
+        expression: >-
+          Object{spec: Object.spec{schedulingGates: [Object.spec.schedulingGates{name: 'wattlease/power'}]}}
+---
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicyBinding
+metadata: {name: wattlease-gate}
+spec:
+  policyName: wattlease-gate
+  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
+---
+# While the gate is closed, a pod's owner can neither take it off nor change how the pod is paused.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: wattlease-guard}
+spec:
+  failurePolicy: Fail
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    namespaceSelector:
+      matchExpressions:
+        - {key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, wattlease]}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [UPDATE]}
+  matchConditions:
+    - name: gate-is-closed
+      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+    - name: is-not-the-adapter
+      expression: request.userInfo.username != 'system:serviceaccount:wattlease:adapter'
+  validations:
+    - message: wattlease holds this pod until the site has power for it
+      expression: >-
+        object.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
+        || !oldObject.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
+    - message: a promise to the grid counts on how this pod may be paused
+      expression: >-
+        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s'].all(key,
+        object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: wattlease-guard}
+spec:
+  policyName: wattlease-guard
+  validationActions: [Deny]
+  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}

@@ -1,0 +1,1 @@
+"""Runs beside Kubernetes: registers its pods, gates their starts, and lends its Jobs time."""

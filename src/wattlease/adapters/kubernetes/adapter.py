@@ -1,0 +1,151 @@
+"""The Kubernetes adapter, and the active one's pass over both sides."""
+
+from wattlease.adapters.common.adapter import SeatedAdapter
+from wattlease.adapters.common.faults import Faults
+from wattlease.adapters.common.lost_time import LostTime
+from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.common.registry import Registry
+from wattlease.adapters.common.seat import AdapterSeat, SeatNote
+from wattlease.adapters.kubernetes.deadlines import JobDeadlines, TimedJobs
+from wattlease.adapters.kubernetes.gate import GateKeeper, PodGate, PodSurvey
+from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
+from wattlease.adapters.kubernetes.starts import PodStarts, waits_only_for_us
+from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
+from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
+from wattlease.kube.objects import BatchJob, KubeNode, KubeObject, Pod
+from wattlease.kube.pods import OUR_KEYS, PREFIX
+from wattlease.model.site import Site
+
+SEAT = f"/apis/coordination.k8s.io/v1/namespaces/{HOME}/leases/adapter"
+SEAT_KEY = f"{OUR_KEYS}active"
+LEADER_LOST_S = 3.0
+"""With no answer to a report for this long, the leader is asked nothing else: each question would
+wait for its timeout, and that would cost the seat."""
+
+
+class LeaseBoard:
+    def __init__(self, api: KubeApi) -> None:
+        self._api = api
+
+    def read(self) -> SeatNote | None:
+        return SeatNote.find(self._api.get(SEAT, KubeObject).metadata.annotations.get(SEAT_KEY, ""))
+
+    def write(self, note: SeatNote) -> None:
+        self._api.patch(SEAT, {"metadata": {"annotations": {SEAT_KEY: str(note)}}})
+
+
+class KubeMirrors:
+    """A standby keeps these too, so that it has nothing to list when it takes over."""
+
+    def __init__(self, api: KubeApi) -> None:
+        self.api = api
+        self.pods = Mirror(api, "/api/v1/pods", Pod, LIVE_PODS)
+        self.jobs = Mirror(api, "/apis/batch/v1/jobs", BatchJob)
+        self.nodes = Mirror(api, "/api/v1/nodes", KubeNode)
+
+    def follow(self) -> None:
+        """Raises `SchedulerError` if any cannot be listed now."""
+        for mirror in (self.nodes, self.jobs, self.pods):
+            mirror.list_again()
+            mirror.follow()
+
+
+class KubernetesAdapter(SeatedAdapter):
+    """Call `step` once a poll, and `keeper.tick` every `TICK_S` from another thread."""
+
+    def __init__(
+        self,
+        name: str,
+        site: Site,
+        settings: KubernetesSettings,
+        mirrors: KubeMirrors,
+        cluster: ClusterApi,
+        log: LogPort,
+    ) -> None:
+        def activate(faults: Faults, settled_at: float, now: float) -> PodPass:
+            lost = LostTime(settled_at, settings.poll_s)
+            return PodPass(site, settings, mirrors, cluster, self.keeper, faults, lost, now)
+
+        seat = AdapterSeat(name, LeaseBoard(mirrors.api), settings.poll_s)
+        super().__init__(site, seat, activate, cluster, log)
+        self.keeper: GateKeeper = GateKeeper(PodGate(mirrors.api), settings, cluster, self._faults)
+
+    def step(self, now: float) -> None:
+        super().step(now)
+        if self._active is None:
+            self.keeper.survey = None
+
+
+class PodPass:
+    def __init__(
+        self,
+        site: Site,
+        settings: KubernetesSettings,
+        mirrors: KubeMirrors,
+        cluster: ClusterApi,
+        keeper: GateKeeper,
+        faults: Faults,
+        lost: LostTime,
+        now: float,
+    ) -> None:
+        self._site, self._mirrors, self._cluster = site, mirrors, cluster
+        self._keeper, self._faults, self._lost, self._since = keeper, faults, lost, now
+        self._gate = PodGate(mirrors.api)
+        self._reader = PodReader(site, settings, faults.log)
+        self._tenants = NodeTenants(site, settings)
+        self._registry = Registry(site, PREFIX, cluster, faults.log)
+        self._starts = PodStarts(site, self._gate, cluster, faults.log)
+        self._deadlines = JobDeadlines(mirrors.api, lost, faults.log)
+
+    @property
+    def heard_at(self) -> float:
+        return max(self._keeper.heard[0] if self._keeper.heard else 0.0, self._since)
+
+    @property
+    def settled_at(self) -> float:
+        return self._lost.settled_at
+
+    def step(self, now: float) -> None:
+        with self._faults.trying("check_gate", now):
+            self._gate.check_installed()
+        with self._faults.trying("read_kubernetes", now):
+            self._follow(now)
+
+    def _follow(self, now: float) -> None:
+        mirrors, trying, servers = self._mirrors, self._faults.trying, self._site.index_of
+        pods = [facts for facts in self._reader.read(mirrors.pods.current()) if not facts.system]
+        ours = (node for node in mirrors.nodes.current() if node.metadata.name in servers)
+        nodes = {node.metadata.name: Processors.of(node.status.allocatable) for node in ours}
+        placed = [facts for facts in pods if facts.pod.spec.node_name in servers]
+        unplaced = [facts for facts in pods if not facts.pod.spec.node_name]
+        busy = tuple({facts.pod.spec.node_name for facts in placed})
+        self._keeper.survey = PodSurvey(now, busy, any(map(waits_only_for_us, unplaced)))
+        heard = self._keeper.heard
+        needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
+        timed = TimedJobs(mirrors.jobs.current(), pods)
+        unlendable = self._lend(timed, busy, needed is not None, now)
+        if needed is None or unlendable is None:
+            return
+        holding = any(span.since <= now for span in needed.events)
+        with trying("register_jobs", now):
+            self._registry.update(
+                lambda known: self._tenants.parts(placed, nodes, unlendable, known, holding, now),
+                now,
+            )
+        with trying("admit_pods", now):
+            self._starts.admit(unplaced, nodes, bool(needed.spans))
+
+    def _lend(
+        self, timed: TimedJobs, busy: tuple[str, ...], has_leader: bool, now: float
+    ) -> set[str] | None:
+        """The gangs that can be lent no time. None if that could not be found out."""
+        borrowers, status = list(timed.borrowers()), None
+        with self._faults.trying("read_status", now):
+            if has_leader:
+                unknown = self._registry.unregistered(busy)
+                status = self._lost.ask(self._cluster, PREFIX, borrowers, unknown, now)
+        with self._faults.trying("extend_limits", now):
+            if status is None:
+                self._lost.guess(now, borrowers)
+            return self._deadlines.lend(timed, now)
+        return None

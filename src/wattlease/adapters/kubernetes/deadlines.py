@@ -1,0 +1,96 @@
+"""Lends each Job the time that it loses to us, by raising its `activeDeadlineSeconds`."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S, LostTime
+from wattlease.adapters.common.ports import HoldSpan, LogPort
+from wattlease.adapters.kubernetes.gate import is_gated
+from wattlease.adapters.kubernetes.tenants import PodFacts
+from wattlease.kube.client import KubeApi, KubeRefusalError
+from wattlease.kube.objects import BatchJob
+from wattlease.kube.pods import OUR_KEYS
+
+LENT, PAID_UNTIL = f"{OUR_KEYS}lent-s", f"{OUR_KEYS}paid-until"
+LOANS_PER_PASS = 200
+RETRY_S = 30.0
+
+
+class TimedPod(NamedTuple):
+    id: str
+    """The uid of its owner."""
+    whole: str
+    nodes: tuple[str, ...]
+
+
+class TimedJobs:
+    """The Jobs that have a deadline and a live pod."""
+
+    def __init__(self, jobs: list[BatchJob], pods: list[PodFacts]) -> None:
+        timed = {job.metadata.uid: job for job in jobs if job.spec.active_deadline_seconds}
+        self.pods_of: dict[str, list[PodFacts]] = defaultdict(list)
+        for facts in pods if timed else ():
+            if facts.opted_in and (owner := facts.pod.owner) and owner.uid in timed:
+                self.pods_of[owner.uid].append(facts)
+        self.jobs = [timed[uid] for uid in self.pods_of]
+        self._pods = pods
+
+    def borrowers(self) -> Iterator[TimedPod]:
+        """Their pods, and the others of the same gangs, for which those wait."""
+        gangs = {facts.gang for own in self.pods_of.values() for facts in own}
+        for facts in self._pods if gangs else ():
+            if facts.gang in gangs and (node := facts.pod.spec.node_name):
+                owner = facts.pod.owner
+                yield TimedPod(owner.uid if owner else "", facts.gang, (node,))
+
+
+class JobDeadlines:
+    def __init__(self, api: KubeApi, lost: LostTime, log: LogPort) -> None:
+        self._api, self._lost, self._log = api, lost, log
+        self._refused_at: dict[str, float] = {}
+
+    def lend(self, timed: TimedJobs, now: float) -> set[str]:
+        """Gives the gangs that must not be sliced, as their deadline has not been seen to move."""
+        self._refused_at = {x: at for x, at in self._refused_at.items() if now < at + RETRY_S}
+        paid_until, unlendable, room = {}, set[str](), LOANS_PER_PASS
+        for job in timed.jobs:
+            uid, pods = job.metadata.uid, timed.pods_of[job.metadata.uid]
+            if any(is_gated(facts.pod) for facts in pods):  # Its deadline runs meanwhile.
+                self._lost.add([uid], HoldSpan(now, now + 1))
+            paid_until[uid] = _number(job, PAID_UNTIL)
+            debt = self._lost.debt(uid, paid_until[uid], now)
+            # Kubernetes gives no overtime, so the first loan is one that outlasts a dead adapter.
+            overtime_s = 0 if _number(job, LENT) else round(LEAST_OVERTIME_S)
+            if (debt or overtime_s) and room and uid not in self._refused_at:
+                room -= 1
+                minutes, until = debt or (0, 0)
+                if self._raise(job, overtime_s + 60 * minutes, until, now):
+                    paid_until[uid], overtime_s = until, 0
+            if overtime_s or uid in self._refused_at:
+                unlendable.update(facts.gang for facts in pods)
+        self._lost.keep_only({uid: float(at) for uid, at in paid_until.items()}, now)
+        return unlendable
+
+    def _raise(self, job: BatchJob, by_s: int, paid_until: int, now: float) -> bool:
+        """The notes change with the deadline, so a patch that is sent twice lends only once."""
+        name, namespace = job.metadata.name, job.metadata.namespace
+        notes = {LENT: str(_number(job, LENT) + by_s), PAID_UNTIL: str(paid_until)}
+        deadline_s = (job.spec.active_deadline_seconds or 0) + by_s
+        change = {"metadata": {"annotations": notes}, "spec": {"activeDeadlineSeconds": deadline_s}}
+        try:
+            self._api.patch(f"/apis/batch/v1/namespaces/{namespace}/jobs/{name}", change)
+        except KubeRefusalError as refusal:
+            if refusal.status == 429 or refusal.status >= 500:  # It has refused nothing for good.
+                raise
+            self._refused_at[job.metadata.uid] = now
+            self._log("cannot_lend", job=f"{namespace}/{name}", why=str(refusal))
+            return False
+        self._log("lent", job=f"{namespace}/{name}", seconds=by_s)
+        return True
+
+
+def _number(job: BatchJob, key: str) -> int:
+    """Its owner can write anything there."""
+    text = job.metadata.annotations.get(key, "")
+    return int(text) if text.isascii() and text.isdigit() and len(text) < 12 else 0

@@ -1,0 +1,121 @@
+"""The gate that keeps new pods from being scheduled, and the reports that tell the leader of it.
+
+An admission policy gives each new pod a scheduling gate while a ConfigMap lists its namespace. The
+API server does that by itself, so a closed gate stays closed when every adapter is dead.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from wattlease.adapters.common.faults import Faults
+from wattlease.adapters.common.ports import ClusterApi, Needed
+from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
+from wattlease.kube.client import KubeApi, KubeRefusalError, Mirror
+from wattlease.kube.objects import ConfigMap, KubeObject, Pod, SchedulingGate
+from wattlease.model.api import Occupied
+
+GATE = SchedulingGate("wattlease/power")
+SWITCH = f"/api/v1/namespaces/{HOME}/configmaps/gate"
+POLICY_VERSIONS = "v1", "v1beta1"
+TICK_S = 0.2
+"""An acceptance waits for the gate, so the leader is asked this often whether one is waiting."""
+LONGEST_PASS_S = 30.0
+"""The reports stop if the adapter has not looked at the pods for so long, beyond its poll."""
+
+
+def is_gated(pod: Pod) -> bool:
+    return GATE in pod.spec.scheduling_gates
+
+
+class PodGate:
+    def __init__(self, api: KubeApi) -> None:
+        self._api = api
+
+    def check_installed(self) -> None:
+        """Raises `SchedulerError` if the policy or its binding is missing."""
+        for kind in ("mutatingadmissionpolicies", "mutatingadmissionpolicybindings"):
+            for version in POLICY_VERSIONS:
+                try:
+                    path = f"/apis/admissionregistration.k8s.io/{version}/{kind}/wattlease-gate"
+                    self._api.get(path, KubeObject)
+                    break
+                except KubeRefusalError as refusal:
+                    if refusal.status != 404 or version == POLICY_VERSIONS[-1]:
+                        raise
+
+    def closed_to(self) -> set[str]:
+        return set(self._api.get(SWITCH, ConfigMap).data.get("namespaces", "").split())
+
+    def close_to(self, namespaces: Iterable[str]) -> None:
+        """With none, it is open."""
+        self._api.patch(SWITCH, {"data": {"namespaces": " ".join(sorted(namespaces))}})
+
+    def let_through(self, pod: Pod) -> None:
+        """Others' gates stay on it."""
+        path = f"/api/v1/namespaces/{pod.metadata.namespace}/pods/{pod.metadata.name}"
+        removal = {"name": GATE.name, "$patch": "delete"}
+        try:
+            self._api.patch(path, {"spec": {"schedulingGates": [removal]}})
+        except KubeRefusalError as refusal:
+            if refusal.status != 404:
+                raise
+
+    def lift(self) -> int:
+        """Open it, and let every pod through that waits at it. Gives their number."""
+        self.close_to(())
+        pending = Mirror(self._api, "/api/v1/pods", Pod, "status.phase=Pending")
+        pending.list_again()
+        waiting = list(filter(is_gated, pending.items()))
+        for pod in waiting:
+            self.let_through(pod)
+        return len(waiting)
+
+
+class PodSurvey(NamedTuple):
+    """What the active adapter's last pass found."""
+
+    at: float
+    busy: tuple[str, ...]
+    has_backlog: bool
+
+
+class GateKeeper:
+    """Its ticks have a thread of their own, so that a long pass delays no acceptance."""
+
+    def __init__(
+        self, gate: PodGate, settings: KubernetesSettings, cluster: ClusterApi, faults: Faults
+    ) -> None:
+        self._gate, self._cluster, self._faults = gate, cluster, faults
+        self._namespaces = set(settings.namespaces)
+        self._fresh_s = settings.poll_s + LONGEST_PASS_S
+        self.survey: PodSurvey | None = None
+        self.heard: tuple[float, Needed] | None = None
+        """When the leader last answered, and with which holds."""
+
+    def tick(self, now: float) -> None:
+        if (survey := self.survey) and now < survey.at + self._fresh_s:
+            with self._faults.trying("keep_gate", now):
+                self._keep(survey, now)
+            if self._faults.refused("keep_gate"):
+                with self._faults.trying("report_fault", now):
+                    self._report(survey, False, now)
+
+    def _keep(self, survey: PodSurvey, now: float) -> None:
+        closed_to = self._gate.closed_to()
+        closed = closed_to == self._namespaces
+        if self._report(survey, closed, now):
+            if not closed:
+                self._gate.close_to(self._namespaces)
+                self._faults.log("gate_closed")
+                self._report(survey, True, now)
+        # The leader is told first, so that it never accepts on the word of a gate that has gone.
+        elif closed_to and not survey.has_backlog and not self._report(survey, False, now):
+            self._gate.close_to(())
+            self._faults.log("gate_opened")
+
+    def _report(self, survey: PodSurvey, closed: bool, now: float) -> bool:
+        """Whether the gate is needed. A pod has no time limit, and so could run into any hold."""
+        occupied = [Occupied(survey.busy, None)]
+        answer = self._cluster.report_occupancy(occupied, self._faults.text, gate_open=not closed)
+        self.heard = now, Needed.of(answer, now)
+        return bool(answer.holds)

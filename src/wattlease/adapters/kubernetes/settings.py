@@ -1,0 +1,49 @@
+"""The site file's `[kubernetes]` table, and the annotations by which a pod departs from it."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from wattlease.adapters.common.rules import Rule, Weight, check_workloads
+from wattlease.config.sitefile import section
+from wattlease.kube.pods import OUR_KEYS
+from wattlease.model.site import Site
+
+HOME = "wattlease"
+"""The namespace of the manifests in `deploy/kubernetes`."""
+
+Namespace = Annotated[str, Meta(pattern=r"^[a-z0-9]([-a-z0-9]{0,61}[a-z0-9])?\Z")]
+
+
+class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    namespaces: dict[Namespace, Rule] = field(default_factory=dict)
+    """Those that opt in. No pod of any other is sliced or gated."""
+    default: Rule = Rule()
+    max_annotation_weight: Weight | None = None
+    """Users write annotations. Unless this is set, one can only lower its pod's weight."""
+    turnover: Annotated[float, Meta(ge=0, le=1)] = 0.05
+    """The share of each node's draw that offers set aside for pods that are starting or ending."""
+    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
+
+
+def kubernetes_settings(site: Site) -> KubernetesSettings:
+    settings = section(site, "kubernetes", KubernetesSettings) or KubernetesSettings()
+    if {"slurm", "kubernetes"} <= site.sections.keys():
+        raise ValueError("kubernetes: a site has one scheduler, and this one has [slurm] too")
+    for name in settings.namespaces:
+        if name == HOME or name.startswith("kube-"):
+            raise ValueError(f"kubernetes.namespaces.{name}: a system namespace cannot opt in")
+    rules = {f"kubernetes.namespaces.{name}": rule for name, rule in settings.namespaces.items()}
+    check_workloads({"kubernetes.default": settings.default, **rules}, site)
+    return settings
+
+
+def read_annotations(annotations: dict[str, str], site: Site) -> Rule:
+    """Such as `wattlease/least-run: "0.5"`. Raises `ValueError`."""
+    ours = {
+        key.removeprefix(OUR_KEYS).replace("-", "_"): value
+        for key, value in annotations.items()
+        if key.startswith(OUR_KEYS) and key != f"{OUR_KEYS}gang"
+    }
+    return msgspec.convert(ours, Rule, strict=False).checked(site) if ours else Rule()

@@ -1,0 +1,187 @@
+"""Pods as the tenants of shared servers."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from wattlease.adapters.common.ports import LogPort
+from wattlease.adapters.common.rules import Rule
+from wattlease.adapters.common.sharing import JobPart, SharedServers, Tenant
+from wattlease.adapters.kubernetes.settings import KubernetesSettings, read_annotations
+from wattlease.kube import pods
+from wattlease.kube.objects import Pod, quantity
+from wattlease.model.api import GRANT_LIFE_S
+from wattlease.model.jobs import JobSpec, Tenants
+from wattlease.model.site import Site
+from wattlease.model.slices import pattern_of
+
+CPUS_PART = 0.2
+"""Of a GPU server's draw above idle."""
+
+
+class Processors(NamedTuple):
+    cpus: float
+    gpus: float
+
+    @classmethod
+    def of(cls, resources: Mapping[str, str], cpus_if_unsaid: float = 0.0) -> "Processors":
+        gpus = (quantity(count) for name, count in resources.items() if "gpu" in name)
+        return cls(quantity(resources["cpu"]) if "cpu" in resources else cpus_if_unsaid, sum(gpus))
+
+    @classmethod
+    def total(cls, parts: Iterable["Processors"]) -> "Processors":
+        return cls(*map(sum, zip(cls(0.0, 0.0), *parts, strict=True)))
+
+    def share_of(self, node: "Processors") -> float:
+        """Of the node's draw above idle."""
+        cpus = min(self.cpus / node.cpus, 1.0) if node.cpus else 1.0
+        if not node.gpus:
+            return cpus
+        return CPUS_PART * cpus + (1 - CPUS_PART) * min(self.gpus / node.gpus, 1.0)
+
+
+UNKNOWN_NODE = Processors(0.0, 0.0)
+
+
+class PodFacts(NamedTuple):
+    """What follows from one version of a pod."""
+
+    pod: Pod
+    gang: str
+    rule: Rule
+    system: bool
+    opted_in: bool
+    objection: str | None
+    steady_from: float
+    requested: Processors
+    most: Processors
+    """With no limit on CPUs, it can take all that its sliced neighbours leave."""
+
+
+class PodReader:
+    """Works each pod's facts out once for each change to it."""
+
+    def __init__(self, site: Site, settings: KubernetesSettings, log: LogPort) -> None:
+        self._site, self._settings, self._log = site, settings, log
+        self._rules = {x: settings.default.under(rule) for x, rule in settings.namespaces.items()}
+        self._known: dict[str, PodFacts] = {}
+
+    def read(self, live: list[Pod]) -> list[PodFacts]:
+        """Oldest first."""
+        known, self._known = self._known, {}
+        for pod in sorted(
+            live, key=lambda x: (x.metadata.creation_timestamp or "", x.metadata.uid)
+        ):
+            facts = known.get(pod.metadata.uid)
+            if facts is None or facts.pod is not pod:
+                facts = self._work_out(pod, is_new=facts is None)
+            self._known[pod.metadata.uid] = facts
+        return list(self._known.values())
+
+    def _work_out(self, pod: Pod, is_new: bool) -> PodFacts:
+        system = pods.is_system_pod(pod)
+        opted_in = pod.metadata.namespace in self._rules and not system
+        rule, why = self._rule(pod) if opted_in else (Rule(), "it has not opted in")
+        if why and opted_in and is_new and rule.pause != "never":
+            self._log("only_capped", pod=f"{pod.metadata.namespace}/{pod.metadata.name}", why=why)
+        resources = [container.resources for container, _ in pod.lasting]
+        requested = Processors.total(Processors.of(x.requests) for x in resources)
+        limited = Processors.total(Processors.of(x.limits, math.inf) for x in resources)
+        sizes = requested, requested if system else limited
+        gang, steady_from = pods.gang_of(pod), pods.steady_from(pod)
+        return PodFacts(pod, gang, rule, system, opted_in, why, steady_from, *sizes)
+
+    def _rule(self, pod: Pod) -> tuple[Rule, str | None]:
+        """With the reason why it may not be sliced, if there is one."""
+        rule = self._rules[pod.metadata.namespace]
+        if rule.pause == "never":
+            return rule, "its namespace says never"
+        try:
+            wish = read_annotations(pod.metadata.annotations, self._site)
+        except ValueError as error:
+            wish = Rule()
+            self._log("annotations_ignored", pod=pod.metadata.name, why=str(error))
+        rule = rule.under_owners(wish, self._settings.max_annotation_weight)
+        spec = JobSpec("", least_run=rule.least_run, longest_stall_s=rule.longest_stall_s)
+        pattern = pattern_of(spec, ratings=self._site.ratings)
+        return rule, pods.objection(pod, pattern) if pattern else None
+
+
+class NodeTenants:
+    """Says what each node is registered as.
+
+    Nodes work out by themselves which pods are starting, are ending or allow no slices. So a lone
+    pod that comes and goes changes no registration.
+    """
+
+    def __init__(self, site: Site, settings: KubernetesSettings) -> None:
+        self._turnover = settings.turnover
+        rules = {x: settings.default.under(rule) for x, rule in settings.namespaces.items()}
+        self._namespaces = tuple(sorted(x for x, rule in rules.items() if rule.pause != "never"))
+        self._shared = SharedServers(site, pods.PREFIX, self._name)
+        self._unsteady_since: dict[str, float] = {}
+        self._willing: set[str] = set()
+        """The pods that their nodes would slice unless they are told not to."""
+
+    def parts(
+        self,
+        placed: list[PodFacts],
+        nodes: Mapping[str, Processors],
+        unlendable: Collection[str],
+        registered: Collection[JobPart],
+        holding: bool,
+        now: float,
+    ) -> list[JobPart]:
+        """`unlendable` gangs have a deadline that cannot be moved. `holding`: thaw nothing."""
+        self._note_unsteady(placed, now)
+        sliced = {x: it.spec for it in registered if it.spec.pause == "slice" for x in it.servers}
+        whole = {*unlendable, *_starting_against_probes(placed, now)}
+        self._willing = {x.pod.metadata.uid for x in placed if x.objection is None}
+        tenants = []
+        for facts, weight in zip(placed, _weights(placed, nodes), strict=True):
+            uid, node, gang = facts.pod.metadata.uid, facts.pod.spec.node_name, facts.gang
+            sliceable = facts.objection is None and gang not in whole
+            if facts.objection is None and uid in self._unsteady_since and gang not in whole:
+                # Its grant and the allowance for turnover cover it at first, and then its share.
+                gang, sliceable = uid, now < self._unsteady_since[uid] + GRANT_LIFE_S
+                self._willing.discard(uid)
+                if sliceable and node not in sliced:
+                    continue  # A stop that was measured now would show nothing.
+            shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
+            tenants.append(Tenant(uid, gang, shares, facts.rule, weight, sliceable))
+        return self._shared.parts(tenants, sliced if holding else {})
+
+    def _note_unsteady(self, placed: list[PodFacts], now: float) -> None:
+        unsteady = (facts.pod.metadata.uid for facts in placed if facts.steady_from > now)
+        self._unsteady_since = {uid: self._unsteady_since.get(uid, now) for uid in unsteady}
+
+    def _name(self, sliced: list[Tenant], others: list[Tenant]) -> Tenants:
+        left_alone = {tenant.gang for tenant in others if tenant.id in self._willing}
+        return Tenants(self._namespaces, tuple(sorted(left_alone)), self._turnover)
+
+
+def _starting_against_probes(placed: list[PodFacts], now: float) -> set[str]:
+    """Gangs with a member that must start in time, and may be waiting for its steady peers."""
+    starting = {
+        facts.gang
+        for facts in placed
+        if facts.steady_from > now
+        and not pods.is_ending(facts.pod)
+        and any(x.startup_probe or x.liveness_probe for x, _ in facts.pod.lasting)
+    }
+    return {facts.gang for facts in placed if facts.steady_from <= now and facts.gang in starting}
+
+
+def _weights(placed: list[PodFacts], nodes: Mapping[str, Processors]) -> list[float]:
+    """Each pod's part of its node's weight, which is the mean of its pods' by what they request."""
+    names = [facts.pod.spec.node_name for facts in placed]
+    sizes = [
+        max(facts.requested.share_of(nodes.get(name, UNKNOWN_NODE)), 0.01)
+        for facts, name in zip(placed, names, strict=True)
+    ]
+    totals: dict[str, float] = defaultdict(float)
+    for name, size in zip(names, sizes, strict=True):
+        totals[name] += size
+    each = zip(placed, names, sizes, strict=True)
+    return [(facts.rule.weight or 1.0) * size / totals[name] for facts, name, size in each]

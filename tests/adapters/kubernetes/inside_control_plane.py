@@ -1,0 +1,157 @@
+"""The adapter with a real API server and a fake leader. `test_real_kubernetes.py` runs these."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from tests.adapters.kubernetes.bed import create, get, install, job, kubectl, pod, pod_spec
+from tests.adapters.slurm.fakes import FakeCluster, site_with
+from tests.runner.harness import eventually
+from wattlease.adapters.kubernetes.adapter import KubeMirrors, KubernetesAdapter
+from wattlease.adapters.kubernetes.settings import kubernetes_settings
+from wattlease.kube.client import KubeApi, KubeRefusalError
+from wattlease.kube.objects import KubeObject
+
+SITE = replace(site_with({}), sections={"kubernetes": {"namespaces": {"batch": {}}}})
+SLEEP = "sleep 9999"
+
+
+class Clock:
+    @property
+    def now(self):
+        return time.time()
+
+
+class GatedCluster(FakeCluster):
+    def report_occupancy(self, occupied, fault=None, gate_open=False):
+        self.gate_open = gate_open
+        return super().report_occupancy(occupied, fault)
+
+
+class Rig:
+    def __init__(self, kubeconfig, mirrors):
+        self.kubeconfig, self.cluster = kubeconfig, GatedCluster(Clock())
+        settings = kubernetes_settings(SITE)
+        self.adapter = KubernetesAdapter("only", SITE, settings, mirrors, self.cluster, self._log)
+
+    def _log(self, event, **fields):
+        assert "traceback" not in fields, fields["traceback"]
+
+    def until(self, look):
+        def step_and_look():
+            self.adapter.step(time.time())
+            self.adapter.keeper.tick(time.time())
+            return look()
+
+        return eventually(step_and_look, 60)
+
+    def close_gate(self):
+        self.cluster.book(600, 60)
+        self.until(gates_of_a_new_pod)
+        assert not self.cluster.gate_open
+
+
+@pytest.fixture(scope="module")
+def installed(tmp_path_factory):
+    kubeconfig = install(tmp_path_factory.mktemp("adapter"))
+    node = {"apiVersion": "v1", "kind": "Node", "metadata": {"name": "g1"}}
+    create(node | {"status": {"allocatable": {"cpu": "4"}}})
+    mirrors = KubeMirrors(KubeApi(kubeconfig))
+    mirrors.follow()
+    return kubeconfig, mirrors
+
+
+@pytest.fixture
+def rig(installed):
+    rig = Rig(*installed)
+    rig.until(lambda: not gates_of_a_new_pod())
+    yield rig
+    kubectl("delete", "jobs,pods", "--all", "--force")
+    eventually(lambda: not installed[1].pods.items())
+
+
+def gates(found):
+    return [gate["name"] for gate in found["spec"].get("schedulingGates", [])]
+
+
+def gates_of_a_new_pod(*options, **fields):
+    return gates(create(pod("trial", pod_spec(SLEEP, **fields)), "--dry-run=server", *options))
+
+
+def gated_pods():
+    return sum(bool(gates(each)) for each in get("pods")["items"])
+
+
+def test_the_gate_spares_other_namespaces_and_system_pods_and_goes_with_the_booking(rig):
+    rig.close_gate()
+    assert not gates_of_a_new_pod("--namespace=default")
+    assert not gates_of_a_new_pod(priorityClassName="system-node-critical")
+    assert not gates_of_a_new_pod(nodeName="g1")
+    assert len(gates_of_a_new_pod(schedulingGates=[{"name": "theirs"}])) == 2
+    rig.cluster.windows.clear()
+    rig.until(lambda: not gates_of_a_new_pod())
+    assert rig.cluster.gate_open
+
+
+def test_a_gang_is_let_through_whole_and_its_like_wait_while_it_finds_no_node(rig):
+    rig.close_gate()
+    create(job("first", pod_spec(SLEEP), parallelism=3))
+    rig.until(lambda: rig.cluster.asked and rig.cluster.asked[-1][0] == 3)
+    assert gated_pods() == 3
+    rig.cluster.grants = 1
+    rig.until(lambda: not gated_pods())
+    assert rig.cluster.reserved == [("train", 3)]
+    rig.until(lambda: kubectl("get", "pods", "-ojson").count("Unschedulable") == 3)
+    create(pod("second", pod_spec(SLEEP)))
+    rig.until(lambda: rig.adapter.keeper.survey.has_backlog)
+    rig.cluster.grants = 1
+    rig.adapter.step(time.time())
+    assert gated_pods() == 1
+
+
+def test_an_owner_can_neither_take_the_gate_off_nor_opt_out_while_it_is_closed(rig):
+    rig.close_gate()
+    create(pod("held", pod_spec(SLEEP)))
+
+    def refusal(*words):
+        try:
+            kubectl(*words, "--dry-run=server")
+        except PermissionError as error:
+            return str(error)
+
+    removal = "patch", "pod/held", "--type=merge", '-p{"spec":{"schedulingGates":null}}'
+    assert "until the site has power" in eventually(lambda: refusal(*removal))
+    assert "a promise" in refusal("annotate", "pod/held", "wattlease/pause=never")
+    assert refusal("annotate", "pod/held", "note=mine") is None
+
+
+def test_with_no_adapter_the_gate_stays_closed_until_one_command_lifts_it(rig):
+    rig.close_gate()
+    create(pod("held", pod_spec(SLEEP, schedulingGates=[{"name": "theirs"}])))
+    program = sys.executable, "-c", "from wattlease.cli.main import main; main()"
+    words = "kubernetes", "--lift-gate", f"--kubeconfig={rig.kubeconfig}"
+    assert b"let through: 1" in subprocess.check_output([*program, *words])
+    assert gates(get("pod/held")) == ["theirs"]
+    eventually(lambda: not gates_of_a_new_pod())
+
+
+def test_a_job_is_lent_the_time_that_it_waits_at_the_gate(rig):
+    rig.close_gate()
+    create(job("timed", pod_spec(SLEEP), activeDeadlineSeconds=100))
+    rig.until(lambda: get("job/timed")["spec"]["activeDeadlineSeconds"] == 100 + 300 + 60)
+
+
+def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):
+    api = KubeApi(rig.kubeconfig)
+    with pytest.raises(KubeRefusalError, match="403"):
+        api.get("/api/v1/namespaces/wattlease/secrets/adapter", KubeObject)
+    with pytest.raises(KubeRefusalError, match="403"):
+        api.patch("/api/v1/namespaces/default/pods/any", {})
+
+
+def test_without_its_policy_the_adapter_tells_the_leader_not_to_count_on_it(rig):
+    kubectl("delete", "mutatingadmissionpolicybinding/wattlease-gate")
+    assert "wattlease-gate" in rig.until(lambda: rig.cluster.fault)

@@ -1,0 +1,182 @@
+"""Which pods are sliced, in step with which, and what their nodes are registered as."""
+
+import math
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.adapters.slurm.fakes import EPOCH, site_with
+from wattlease.adapters.kubernetes.settings import kubernetes_settings
+from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
+from wattlease.kube.logins import log_in
+from wattlease.kube.objects import Pod
+from wattlease.kube.pods import gang_of, objection, steady_from
+from wattlease.model.jobs import JobSpec
+from wattlease.model.ports import SchedulerError
+from wattlease.model.slices import pattern_of
+from wattlease.runner.pods import _pod_cgroups
+
+USUAL = pattern_of(JobSpec("w"))
+STARTED = "2027-01-01T00:00:00Z"
+NODES = {f"g{number}": Processors(64, 8) for number in range(1, 6)}
+
+
+def site_of(table):
+    return replace(site_with({}), sections={"kubernetes": table})
+
+
+def owned(kind, name="x"):
+    return {"ownerReferences": [{"kind": kind, "name": name, "uid": name, "controller": True}]}
+
+
+def pod(name="p", node="g1", gpus=1, container=(), spec=(), status=(), **metadata):
+    limits = {"cpu": "8", "nvidia.com/gpu": str(gpus)}
+    main = {"name": "main", "resources": {"limits": limits, "requests": limits}} | dict(container)
+    state = {"name": "main", "ready": True, "started": True} | dict(status)
+    fields = {
+        "metadata": {"name": name, "uid": name, "namespace": "batch"} | metadata,
+        "spec": {"nodeName": node, "containers": [main]} | dict(spec),
+        "status": {"containerStatuses": [{"state": {"running": {"startedAt": STARTED}}} | state]},
+    }
+    return msgspec.convert(fields, Pod)
+
+
+class Registrations:
+    def __init__(self):
+        site = site_of({"namespaces": {"batch": {"weight": 2}}})
+        settings = kubernetes_settings(site)
+        self._reader = PodReader(site, settings, lambda *_, **__: None)
+        self._tenants, self._parts = NodeTenants(site, settings), []
+
+    def __call__(self, *pods, after_s=0, unlendable=()):
+        facts, now = self._reader.read(list(pods)), EPOCH + after_s
+        self._parts = self._tenants.parts(facts, NODES, unlendable, self._parts, False, now)
+        return {part.servers[0]: part.spec for part in self._parts}
+
+
+@pytest.mark.parametrize(
+    "metadata",
+    [
+        {"labels": {"kueue.x-k8s.io/pod-group-name": "run"}},
+        {"annotations": {"kueue.x-k8s.io/workload": "run"}},
+        {"annotations": {"scheduling.k8s.io/group-name": "run"}},
+        {"labels": {"volcano.sh/job-name": "run"}},
+        {"labels": {"jobset.sigs.k8s.io/jobset-name": "run"}},
+        {"labels": {"training.kubeflow.org/job-name": "run"}},
+        {"annotations": {"wattlease/gang": "run"}},
+    ],
+)
+def test_pods_of_different_owners_are_one_gang_by_their_queues_label(metadata):
+    pods = pod("a", "g1", **metadata, **owned("Job", "a")), pod("b", "g5", **metadata)
+    specs = Registrations()(*pods).values()
+    assert {(x.external, x.tenants.in_gang) for x in specs} == {("kubernetes:@batch/run", True)}
+
+
+def test_an_owners_pods_are_a_gang_unless_they_are_replicas_or_say_otherwise():
+    assert gang_of(pod(**owned("Job"))) == "batch/Job/x"
+    assert gang_of(pod(**owned("ReplicaSet"))) == "batch/Pod/p"
+    assert gang_of(pod(annotations={"wattlease/gang": "none"}, **owned("Job"))) == "batch/Pod/p"
+    assert len(gang_of(pod(annotations={"wattlease/gang": "a\n" * 500}))) < 20
+
+
+@pytest.mark.parametrize("kind", ["livenessProbe", "readinessProbe"])
+@pytest.mark.parametrize(("action", "least_s"), [("httpGet", 3), ("grpc", 3), ("exec", 6)])
+def test_a_probe_must_outlast_a_stall(kind, action, least_s):
+    def probed(timeout_s):
+        return pod(container={kind: {action: {}, "timeoutSeconds": timeout_s}})
+
+    assert f"timeoutSeconds: {least_s}" in objection(probed(least_s - 1), USUAL)
+    assert objection(probed(least_s), USUAL) is None
+    assert objection(pod(container={kind: {"tcpSocket": {}}}), USUAL) is None
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"annotations": {"wattlease/pause": "never"}},
+        {"annotations": {"wattlease/pause": "Never"}},
+        {"annotations": {"wattlease/least-run": "half"}},
+        {"spec": {"activeDeadlineSeconds": 600}},
+        {"namespace": "web"},
+    ],
+)
+def test_offers_allow_for_a_pod_that_is_only_capped(fields):
+    spec = Registrations()(pod("a"), pod("b", gpus=2, **fields))["g1"]
+    assert (spec.pause, spec.tenants.sliced) == ("slice", ("batch",))
+    assert spec.tenants.unsliced_share == 0.3  # Two GPUs, eight CPUs, and the turnover.
+
+
+def test_a_liveness_probe_with_no_startup_probe_gets_its_time_to_start():
+    probe = {"tcpSocket": {}, "initialDelaySeconds": 60}
+    began = steady_from(pod(container={"livenessProbe": probe}))
+    assert began == pod().lasting[0][1].state.running.started_at.timestamp() + 90
+    assert steady_from(pod(deletionTimestamp=STARTED)) == math.inf
+
+
+def test_lone_pods_that_come_and_go_change_no_registration():
+    registrations, stays = Registrations(), pod("stays")
+    before = registrations(stays)
+    assert registrations(stays, pod(status={"started": False})) == before
+    assert registrations(stays, pod()) == before
+    assert registrations(stays, pod(deletionTimestamp=STARTED)) == before
+
+
+def test_a_pod_that_takes_long_to_start_is_counted_as_unsliced_until_it_has():
+    registrations, pods = Registrations(), (pod("stays"), pod(status={"started": False}))
+    registrations(*pods)
+    assert registrations(*pods, after_s=11)["g1"].tenants.unsliced_share == 0.2
+    assert registrations(pods[0], pod(), after_s=12)["g1"].tenants.unsliced_share == 0.05
+
+
+@pytest.mark.parametrize(
+    "peer",
+    [
+        {"annotations": {"wattlease/pause": "never"}},
+        {"container": {"startupProbe": {}}, "status": {"started": False}},
+    ],
+)
+def test_a_node_is_told_to_leave_a_pod_alone_whose_peer_must_not_wait(peer):
+    pods = pod("lone"), pod("a", **owned("Job")), pod("b", "g2", **owned("Job"), **peer)
+    assert Registrations()(*pods)["g1"].tenants.left_alone == ("batch/Job/x",)
+
+
+def test_a_job_that_can_be_lent_no_time_is_left_alone():
+    specs = Registrations()(pod("lone"), pod(**owned("Job")), unlendable={"batch/Job/x"})
+    assert specs["g1"].tenants.left_alone == ("batch/Job/x",)
+
+
+def test_annotations_can_lower_a_weight_and_make_slices_gentler():
+    wishes = {"wattlease/weight": "0.5", "wattlease/least-run": "0.5"}
+    greedy = pod("b", "g2", annotations={"wattlease/weight": "99"})
+    specs = Registrations()(pod(annotations=wishes), greedy)
+    assert (specs["g1"].weight, specs["g1"].least_run, specs["g2"].weight) == (0.5, 0.5, 2)
+    assert objection(pod(annotations=wishes), USUAL)
+
+
+def test_pods_cgroups_are_found_under_either_driver(tmp_path):
+    uids = [f"{number}1234567-89ab-cdef-0123-456789abcdef" for number in range(3)]
+    systemd = f"kubepods-burstable-pod{uids[2].replace('-', '_')}.slice"
+    paths = [
+        tmp_path / f"kubepods/pod{uids[0]}",
+        tmp_path / f"kubepods/besteffort/pod{uids[1]}",
+        tmp_path / "kubepods.slice/kubepods-burstable.slice" / systemd,
+    ]
+    for path in (*paths, tmp_path / f"machine.slice/pod{uids[0]}"):
+        path.mkdir(parents=True)
+    assert dict(_pod_cgroups(tmp_path)) == dict(zip(uids, paths, strict=True))
+
+
+@pytest.mark.parametrize("name", ["kube-system", "wattlease", "Not A Name"])
+def test_a_system_namespace_cannot_opt_in(name):
+    with pytest.raises(ValueError, match="namespaces"):
+        kubernetes_settings(site_of({"namespaces": {name: {}}}))
+
+
+@pytest.mark.parametrize("text", [None, "", "{", "current-context: gone\ncontexts: []"])
+def test_a_bad_kubeconfig_is_named(tmp_path, text):
+    path = tmp_path / "config"
+    if text is not None:
+        path.write_text(text, "utf-8")
+    with pytest.raises(SchedulerError, match=str(path)):
+        log_in(path)
