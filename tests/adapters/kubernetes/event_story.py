@@ -158,7 +158,7 @@ class EventStory:
 
         def is_measured() -> bool:
             status = client.status()
-            return status.steady and all(each.measured == each.jobs for each in status.stops)
+            return status.steady and all(each.jobs_measured == each.jobs for each in status.stops)
 
         eventually(lambda: time.sleep(0.5) or is_measured(), 180)
         time.sleep(BASELINE_S)
