@@ -41,7 +41,7 @@ def test_the_whole_offer_is_kept_though_tenants_that_were_quiet_when_measured_dr
 def test_a_new_leader_tells_a_server_of_tenants_that_it_missed():
     live = shared_site(0.25)
     [server] = live.ask(api.GetJob("job-1")).servers
-    live.cluster.network.cut.add(server)
+    live.cluster.network.cut.update([server])
     live.ask(amendment(live, "job-1", left_alone=("service",)))
     live.cluster.leader().kill()
     assert not live.cluster.plant.physics.unsliced.any()
