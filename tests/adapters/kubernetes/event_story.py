@@ -5,6 +5,7 @@ between those of the nodes.
 """
 
 import os
+import signal
 import subprocess
 import sys
 import threading
@@ -19,8 +20,10 @@ from tests.runner.sites import BASELINE_S, SCENARIO, command_line
 from wattlease.config import sitefile
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
+from wattlease.runner import procfs
 from wattlease.runner.folders import PodAccess
 from wattlease.runner.pods import NodePods
+from wattlease.runner.slicing import FOLDER_VARIABLE
 from wattlease_lab.scenario.genesis import Genesis
 from wattlease_lab.scenario.schema import parse
 
@@ -84,6 +87,10 @@ class EventStory:
             active.kill()
             standby.kill()
 
+    def figures(self) -> str:
+        peak, jobs = max(self.power_mw) / self.event.target_mw, len(self.done_in_event)
+        return f"peak {peak:.1%} of the target, {jobs} Jobs done, {self.sliced_steps} sliced steps"
+
     def was_sliced(self, name: str) -> list[bool]:
         """For each pod whose name begins so."""
         return [self._frozen_looks[uid] > 0 for x, uid in self._uids.items() if x.startswith(name)]
@@ -140,7 +147,7 @@ class EventStory:
             replicated("Deployment", "hasty", spec(SERVE, {"livenessProbe": HTTP})),
             replicated("DaemonSet", "daemon", spec("sleep 9999")),
             pod("exec", spec("sleep 9999", {"livenessProbe": command | {"periodSeconds": 5}})),
-            pod("saver", spec(saver, terminationGracePeriodSeconds=20)),
+            pod("saver", spec(saver, terminationGracePeriodSeconds=20, nodeName=NODES[0])),
             self._slow_starter("crasher", "until rm crash 2>/dev/null; do sleep 0.5; done"),
         ):
             create(manifest)
@@ -189,12 +196,22 @@ class EventStory:
         first_step = self.gang_steps()
         active.kill()
         self.box.begin_fault("kill", self.box.client.status().leader)
+        self.box.begin_fault("kill", NODES[0])
+        procfs.send(self._slicers(NODES[0])[:1], signal.SIGKILL)
         kubectl("delete", "pod/saver", "--wait=false")
         (self.folder / "crash").touch()
-        self._come_and_go(range(3, 14))
+        self._come_and_go(range(3, 6))
+        self.box.end_fault("kill", NODES[0])
+        self._come_and_go(range(6, 14))
         self.sliced_steps = self.gang_steps() - first_step
         jobs = get("jobs")["items"]
         self.done_in_event = {x["metadata"]["name"] for x in jobs if x["status"].get("succeeded")}
+
+    def _slicers(self, node: str) -> list[procfs.Process]:
+        folders = {x: procfs.variable(x.pid, FOLDER_VARIABLE) or b"" for x in procfs.everything()}
+        slicers = [x for x, folder in folders.items() if bytes(self.box.disk(node)) in folder]
+        assert slicers
+        return slicers
 
     def _come_and_go(self, numbers: range) -> None:
         for number in numbers:

@@ -23,6 +23,7 @@ def story():
     with Sandbox(SITE, folder / "logs", options) as box:
         story = EventStory(box, folder, install(folder))
         story.play()
+        print(story.figures())
         yield story
 
 
@@ -64,7 +65,7 @@ def test_a_pod_whose_probe_would_time_out_is_not_sliced(story, name):
 
 @pytest.mark.parametrize("name", ["daemon", "outsider"])
 def test_system_pods_and_other_namespaces_are_not_sliced(story, name):
-    assert story.was_sliced(name) == [False]
+    assert set(story.was_sliced(name)) == {False}
 
 
 @pytest.mark.parametrize("name", ["starter", "crasher"])
@@ -73,7 +74,7 @@ def test_a_container_that_starts_in_the_event_passes_its_startup_probe(story, na
     assert story.was_sliced(name) == [True]
 
 
-def test_a_sliced_pod_that_is_deleted_with_no_adapter_or_leader_has_time_to_save(story):
+def test_a_sliced_pod_that_is_deleted_with_no_adapter_leader_or_agent_has_time_to_save(story):
     assert story.was_sliced("saver") == [True] and (story.folder / "saved").exists()
 
 

@@ -18,14 +18,15 @@ pytestmark = [
 
 
 def run_inside(file, nodes):
-    pytest_there = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    pytest_there = [sys.executable, "-m", "pytest", "-q", "-rfEP", "-p", "no:cacheprovider"]
     command = in_a_cluster([*pytest_there, str(Path(__file__).with_name(file))], nodes)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as script:
         try:
             output = script.communicate()[0]
         finally:
             script.terminate()  # After a SIGKILL it could not remove its cgroups.
-    assert script.returncode == 0, output.decode(errors="replace")
+    print(output.decode(errors="replace"))
+    assert script.returncode == 0
 
 
 def test_the_gate_and_loans_on_a_real_control_plane():

@@ -106,7 +106,7 @@ class Registry:
     def _follow(self, wanted_on: dict[str, JobPart]) -> None:
         """Letting go of a part thaws it, so one that can be shrunk or amended stays."""
         heirs = {id: _heir(part, wanted_on) for id, part in self._registered.items()}
-        stale = {id: heir for id, heir in heirs.items() if heir != self._registered[id]}
+        stale = {id: x for id, x in heirs.items() if not x.servers or x != self._registered[id]}
         self._emptied = {
             server
             for id, heir in stale.items()
