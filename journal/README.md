@@ -153,6 +153,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slurm-limits](slurm-limits.md): time is lent against every limit that ends a job.
 - [slurm-processes](slurm-processes.md): finding a job's processes as Slurm does.
 - [device-faults](device-faults.md): one boundary for drivers' faults, hung chips, and relays' names.
+- [shared-servers](shared-servers.md): a job for each shared server, amended as its tenants change.
+- [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [openadr-servers](openadr-servers.md): when silence cancels an event; registration on other servers.
 

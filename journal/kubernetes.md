@@ -1,0 +1,44 @@
+# Beside Kubernetes
+
+**Problem.** Pods were stray load, which only caps can move. Trials on Kubernetes 1.34, each run once with a small slicer, showed that slices work on pods, and what they break:
+
+| under slices of 0.57 s in 2.2 s | |
+| --- | --- |
+| a startup probe, for a boot of 12 s | killed at 29 s, again and again |
+| an HTTP liveness probe with the default timeout of 1 s | killed if its period is 2, 9 or 20 s. The default of 10 s survives by luck. With a timeout of 2 s, none of 144 failed |
+| an exec probe that needs 0.7 s | 8 of 8 failed |
+| a deletion with 30 s of grace, and a save of 10 s | the save was cut short |
+| `activeDeadlineSeconds` | runs on. A Job's can be raised, and a pod's cannot |
+| a gloo gang, in step and 1.1 s apart | 14 and 0.2 steps a second, of 50 |
+| a slicer that dies in a stop | nothing else ever thaws the pod |
+
+## Who decides which pods are stopped
+
+| option | |
+| --- | --- |
+| the adapter names each pod, as for Slurm | 50 entries a second. With the adapter or the leader dead, a deleted pod stays sliced through its grace |
+| the agent watches its node's pods | A dead agent does the same |
+| **each of the two slicers watches them** | They already outlive everything else. It costs two watches a node, and each has to parse a kubeconfig |
+
+So the log holds only namespaces, and the gangs that a node must leave alone for a reason that it cannot see. A restart shows in the pod's own cgroup, so it is noticed with no API server too.
+The client is the standard library's, with PyYAML. The official one would have saved about 250 lines, but it would be loaded in two processes on every node, and it builds every field of every pod. I did not measure it.
+
+## The gate
+
+A `NoSchedule` taint also holds system pods, `suspend` covers only Jobs and deletes running pods, and a webhook needs a certificate and a service, and with its server dead lets no pod be made at all.
+An admission policy adds a scheduling gate inside the API server. Its switch is a ConfigMap, so the adapter needs no right to policies.
+
+| when it is closed | |
+| --- | --- |
+| always | Nothing has to wait for it, but dead adapters stop every start on a day with no event |
+| after an acceptance, as Slurm's holds are made | Pods get past in between, and there is no prolog to catch them |
+| **before an acceptance, which waits for it** | The leader sheds at once, and logs the answer when the adapter reports the gate closed. The adapter asks five times a second, from a thread of its own |
+
+It is opened in two steps: the adapter first reports it open, and opens it only if that answer has no hold either. Otherwise an event could be accepted on the word of a gate that had just gone.
+
+A start that shares a server used to be judged as if it cost the largest gang all its slices, which would let few pods in under any deep event. A pod is now asked for by its share of a server, spread thinly over all sliced servers, since that costs most.
+
+## Left open
+
+Pods that were already waiting for a node when the gate closed start unasked. Holding them needs a taint, with a right to patch nodes, and would hold other namespaces' pods too.
+A deleted pod is thawed with no grant, because its save comes first. Offers set 5% aside for that, which is a guess, and a large gang's deletion is more.
