@@ -143,6 +143,7 @@ class Mirror(Generic[Kind]):
         self._decode = msgspec.json.Decoder(kind).decode
         self._by_uid: dict[str, Kind] = {}
         self._version = ""
+        self._closed = False
         self.fault: SchedulerError | None = SchedulerError(f"{path} has yet to be listed")
         """Why it may be out of date."""
 
@@ -156,8 +157,11 @@ class Mirror(Generic[Kind]):
         return self.items()
 
     def follow(self) -> None:
-        """From now on, in a thread that ends with the process."""
+        """From now until `close`, in a thread that does not keep the process alive."""
         threading.Thread(target=self._keep_following, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed = True
 
     def list_again(self) -> None:
         by_uid, page = {}, _Listing(_ListMetadata(""))
@@ -168,7 +172,7 @@ class Mirror(Generic[Kind]):
         self._by_uid, self._version, self.fault = by_uid, page.metadata.version, None
 
     def _keep_following(self) -> None:
-        while True:
+        while not self._closed:
             try:
                 with _translating_errors(self._path):
                     self._watch() if self._version else self.list_again()

@@ -45,6 +45,9 @@ class PodBrake:
             self._complain(cgroups)
         return bool(chosen)
 
+    def close(self) -> None:
+        self._mirror.close()
+
     def _sliceable(self, cgroups: dict[str, Path]) -> set[str]:
         """A node that is cut off goes by what it last heard, and so does its kubelet."""
         tenants, fault, now = self._folder.read_tenants(), self._mirror.fault, time.time()

@@ -1,12 +1,9 @@
 """A real control plane in namespaces of its own, and what tests do inside it."""
 
-import base64
 import json
 import os
 import subprocess
 from pathlib import Path
-
-import yaml
 
 from tests.runner.harness import REPOSITORY, eventually
 
@@ -65,10 +62,11 @@ def install(folder: Path) -> Path:
     role = "--clusterrole=wattlease-opt-in", "--serviceaccount=wattlease:adapter"
     kubectl("create", "rolebinding", "wattlease", *role)
     eventually(lambda: get("serviceaccounts")["items"])
-    secret = eventually(lambda: get("secret/adapter", "--namespace=wattlease").get("data"))
-    config = yaml.safe_load(admin_kubeconfig().read_bytes())
-    config["users"][0]["user"]["token"] = base64.b64decode(secret["token"]).decode()
-    (folder / "kubeconfig").write_text(json.dumps(config), "utf-8")
+    eventually(lambda: get("secret/adapter", "--namespace=wattlease").get("data"))
+    manual = (REPOSITORY / "docs/kubernetes.md").read_text("utf-8")
+    script = manual.split("```sh")[1].split("```")[0]
+    script = script.replace("/etc/wattlease", str(folder)).replace("API_SERVER", "127.0.0.1")
+    subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.DEVNULL)
     return folder / "kubeconfig"
 
 

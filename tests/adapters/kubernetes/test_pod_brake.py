@@ -1,0 +1,110 @@
+"""A slicer's brake, with folders for cgroups and a stand-in for the API server on loopback."""
+
+import json
+import ssl
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import msgspec
+import pytest
+import trustme
+
+from tests.adapters.kubernetes.test_pods import USUAL, pod
+from tests.runner.harness import eventually
+from wattlease.kube.logins import log_in
+from wattlease.model.jobs import Tenants
+from wattlease.runner.folders import PodAccess, RankFolder
+from wattlease.runner.pod_brake import PodBrake
+
+
+class Answers(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.server.statuses.append(status := self.server.status)
+        self.send_response(status)
+        self.end_headers()
+        if "watch" in self.path:
+            time.sleep(0.1)
+            return
+        items = [pod(status={"containerID": "containerd://c0ffee"})]
+        self.wfile.write(
+            msgspec.json.encode({"metadata": {"resourceVersion": "1"}, "items": items})
+        )
+
+    def log_message(self, *_):
+        pass
+
+
+class OnePodNode:
+    """It logs in as a kubelet does, with its certificate and key in one file."""
+
+    def __init__(self, folder):
+        authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        authority.issue_cert("127.0.0.1").configure_cert(context)
+        authority.configure_trust(context)
+        context.verify_mode = ssl.CERT_REQUIRED
+        self.api = ThreadingHTTPServer(("127.0.0.1", 0), Answers)
+        self.api.socket = context.wrap_socket(self.api.socket, server_side=True)
+        self.api.status, self.api.statuses = 200, []
+        threading.Thread(target=self.api.serve_forever, args=(0.05,), daemon=True).start()
+        authority.cert_pem.write_to_path(folder / "ca.pem")
+        authority.issue_cert("g1").private_key_and_cert_chain_pem.write_to_path(folder / "g1.pem")
+        self.kubeconfig = folder / "kubelet.conf"
+        self.write_login({"client-certificate": "g1.pem", "client-key": "g1.pem"})
+        self.access = PodAccess(str(self.kubeconfig), "/")
+        self.container = folder / "pod/cri-containerd-c0ffee.scope"
+        self.container.mkdir(parents=True)
+        rank = RankFolder(folder / "rank")
+        rank.prepare()
+        rank.write_tenants(Tenants(("batch",)))
+        self.brake = PodBrake(self, rank, "g1", USUAL)
+
+    def write_login(self, user):
+        server = f"https://127.0.0.1:{self.api.server_port}"
+        tables = {
+            "context": {"cluster": "it", "user": "it"},
+            "cluster": {"server": server, "certificate-authority": "ca.pem"},
+            "user": user,
+        }
+        config = {f"{kind}s": [{"name": "it", kind: table}] for kind, table in tables.items()}
+        self.kubeconfig.write_text(json.dumps(config | {"current-context": "it"}), "utf-8")
+
+    def cgroups(self):
+        return {"p": self.container.parent}
+
+    def stops_its_pod(self):
+        gripped, freezer = self.brake.hold(True, True), self.container.with_name("cgroup.freeze")
+        assert gripped == (freezer.exists() and freezer.read_bytes() == b"1")
+        return gripped
+
+
+@pytest.fixture
+def node(tmp_path):
+    node = OnePodNode(tmp_path)
+    eventually(node.stops_its_pod)
+    yield node
+    node.brake.close()
+    node.api.shutdown()
+    node.api.server_close()
+
+
+def test_with_no_api_server_slices_go_on_until_a_container_restarts(node):
+    node.api.status = 503
+    eventually(lambda: node.api.statuses.count(503) > 1)
+    assert node.stops_its_pod()
+    node.container.rmdir()
+    assert not node.stops_its_pod()
+
+
+def test_a_node_whose_login_is_refused_thaws_its_pods_as_it_would_miss_a_deletion(node):
+    node.api.status = 403
+    eventually(lambda: not node.stops_its_pod())
+    node.api.status = 200
+    eventually(node.stops_its_pod)
+
+
+def test_a_login_can_come_from_a_plugin(node):
+    words = ["-c", """print('{"status": {"token": "fresh"}}')"""]
+    node.write_login({"exec": {"apiVersion": "v1", "command": sys.executable, "args": words}})
+    assert log_in(node.kubeconfig).token == "fresh"
