@@ -51,7 +51,8 @@ def probed(seed, state, source, deadline_s, scope):
         hall=hall,
         take_offer=True,
     )
-    late = replace(rng.choice(scenario.jobs), arrive_s=at_s - rng.uniform(0, 0.3), registered=True)
+    late = replace(rng.choice(scenario.jobs), unsliced_share=None)  # It is submitted as our own.
+    late = replace(late, arrive_s=at_s - rng.uniform(0, 0.3), registered=True)
     scenario = replace(
         scenario,
         jobs=(*scenario.jobs, *[late] * (state == "job arriving")),
