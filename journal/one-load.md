@@ -40,6 +40,7 @@ The 13% is a true baseline that was read at the top of a slow swing, on ten serv
 | The site's overhead is taken from the baseline first | an overhead that was measured too high hid a fall | only where no sum was stored |
 | A baseline under 12 s old has no fall, as before | jobs that ended in a hold's first 2 s stayed in it. That was half of the known bug | any hold counts |
 | The stored sum has only jobs that have been read | a job began within a baseline, and half of it stayed there after it ended | the sum has unread jobs as the baseline has them |
+| The stored sum has all that an unread job's server draws | in seed 183 two jobs fetched their checkpoints throughout a baseline, and their 350 W each then read as a fall | a fetch is left out of the sum, as it is out of the table |
 | The oracle knows only jobs that the plant runs | most of its first findings were jobs on their way into a hall | it counts those, and leaves a baseline its checkpoints and swings |
 | The oracle knows nothing of fans, or of jobs that ended unheard before a baseline | stored and random runs in which the leader was right | it allows the fans' share and the baseline's stated range. It demands no job that has just been launched, or that the ledger has given up |
 

@@ -12,6 +12,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.loads import LoadRows
 from wattlease.ledger.state import Ledger
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 READ_EVERY_S = 0.9
@@ -38,10 +39,13 @@ class LoadKeeper:
     def in_baseline_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
         """The same, but that jobs which have yet to be read count as a baseline now counts them.
 
-        A fall is measured from this sum, so a job that it lacked could end unnoticed.
+        A fall is measured from this sum, so a job that it lacked could end unnoticed. The draw
+        of fetching a checkpoint is left out: the table never has it, so it would seem to have gone.
         """
         table = self._following(snapshot, held)
-        unread_w = (snapshot.estimate_w - self._inventory.idle_w) * (snapshot.has_job & ~table.read)
+        fetching = snapshot.responsive & (snapshot.phase == Phase.FETCHING.value)
+        unread = snapshot.has_job & ~table.read & ~fetching
+        unread_w = (snapshot.estimate_w - self._inventory.idle_w) * unread
         return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
 
     def beyond_idle_w(self, servers: Ints) -> Floats | float:
