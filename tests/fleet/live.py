@@ -96,6 +96,10 @@ class LiveFleet:
     def heal(self):
         self.fleet.network.cut.clear()
 
+    def set_calendars(self, site, ahead_s):
+        for controller in self.sites[site].controllers:
+            controller.calendar_ahead_s = ahead_s
+
     def seconds(self, at):
         return (at - self.world.calendar()).total_seconds() + self.world.t_s
 

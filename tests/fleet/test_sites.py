@@ -146,8 +146,7 @@ def test_a_site_that_is_forced_out_counts_at_its_peak(fleet):
 
 
 def set_calendars(fleet, ahead_s):
-    for controller in fleet.sites[0].controllers:
-        controller.calendar_ahead_s = ahead_s
+    fleet.set_calendars(0, ahead_s)
     fleet.wait(5)
 
 

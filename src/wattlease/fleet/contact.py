@@ -26,6 +26,8 @@ NEARLY_S = 0.5
 ENDING_S = 2.0
 """A site may stop listing a hold this long before it ends by the fleet's calendar."""
 KEPT_REFUSALS = 2000
+SLIP_S = 0.05
+"""A site keeps a limit for longer than this on both sides of its window."""
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,8 @@ class SiteContact:
         self.heard_at, self._since = LONG_AGO, now
         self.error: str | None = None
         """With which it turned the last poll away."""
+        self.shut_out = False
+        """It no longer takes this fleet's token, so it could withdraw its shares unseen."""
         self.shares: dict[str, ShareState] = {}
         self.refused: dict[str, ShareQuote] = {}
         """By hold."""
@@ -100,7 +104,7 @@ class SiteContact:
             self.outlook and outlook.place < self.outlook.place
         ):
             return False
-        self.outlook, self.error = outlook, None
+        self.outlook, self.error, self.shut_out = outlook, None, False
         self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
         new, known = outlook.facts, self.facts
         if known and not outlook.sure:
@@ -137,6 +141,16 @@ class SiteContact:
     def has_lost(self, event: str, hold: ShareHold, calendar_s: float) -> bool:
         """For a hold in the fleet's log. A restored site, which is not tied, takes it back."""
         return (self.tied or hold.id in self.refused) and self.lacks(event, hold, calendar_s)
+
+    def will_keep(self, hold: ShareHold, since_s: float, until_s: float) -> bool:
+        """Whether a hold that it has logged can be counted on between two of the fleet's times.
+
+        A site keeps a hold by its own calendar, which may have moved since the hold was made.
+        """
+        if self.shut_out or not self._ahead_s:
+            return not self.shut_out
+        (least_s, most_s), (opens_s, closes_s) = self.ahead_s, hold.window_at_site_s
+        return opens_s - most_s <= since_s + SLIP_S and closes_s - least_s >= until_s - SLIP_S
 
     def safe_w(self, event: str, hold: ShareHold) -> float:
         """As in `ShareHold`. Once a site has shed, no loss of controllers can raise its power."""

@@ -107,7 +107,7 @@ class ShareTalks:
     def levels(self, choice: Choice) -> list[tuple[float, float]]:
         """Each site's limit and safe level."""
         return [
-            (hold.limit_w, hold.safe_w) if hold else (self._peak_w(site), 0.0)
+            (hold.limit_w, hold.safe_w) if hold else (self.peak_w(site), 0.0)
             for site, hold in choice.items()
         ]
 
@@ -132,7 +132,7 @@ class ShareTalks:
         """A site that was forced out of the fleet has none."""
         return [self._sites.contacts[site] for site in self.stakes if site in self._sites.contacts]
 
-    def _peak_w(self, site: str) -> float:
+    def peak_w(self, site: str) -> float:
         contact = self._sites.contacts.get(site)
         return ((contact and contact.facts) or self.stakes[site]).peak_w
 
@@ -150,7 +150,11 @@ class ShareTalks:
             end_s = min(old.end_s, logged.end.timestamp())
             if old.due_s <= self.window.due_s and end_s >= self.window.end_s:
                 holds.append(old)
-        return [replace(hold, safe_w=contact.safe_w(self.event, hold)) for hold in holds]
+        return [
+            replace(hold, safe_w=contact.safe_w(self.event, hold))
+            for hold in holds
+            if contact.will_keep(hold, self.window.due_s, self.window.end_s)
+        ]
 
     def _best(self, site: str, now: LeaseTime) -> ShareHold | None:
         return min(self._held(site, now), key=lambda hold: hold.limit_w, default=None)
@@ -208,7 +212,7 @@ class ShareTalks:
         contact, best, peak_w = (
             self._sites.contacts.get(site),
             self._best(site, now),
-            self._peak_w(site),
+            self.peak_w(site),
         )
         fixed = Bid(best.limit_w, best.limit_w, best.safe_w) if best else Bid(peak_w, peak_w)
         if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
@@ -298,7 +302,7 @@ class ShareTalks:
     def _limited_by(self, bids: list[Bid], now: LeaseTime) -> str:
         by_site = dict(zip(self.stakes, bids, strict=True))
         causes = []
-        if at_peak := [site for site, bid in by_site.items() if bid.floor_w >= self._peak_w(site)]:
+        if at_peak := [site for site, bid in by_site.items() if bid.floor_w >= self.peak_w(site)]:
             more = f" and {len(at_peak) - NAMED_SITES} more" if len(at_peak) > NAMED_SITES else ""
             named = ", ".join(at_peak[:NAMED_SITES])
             causes.append(
@@ -308,6 +312,6 @@ class ShareTalks:
         if by_site[exposed].safe_w > by_site[exposed].floor_w:
             causes.append(f"the others cover for {exposed} losing its controllers")
         able = [it for it in self._contacts() if it.takes_shares(now)]
-        if largest := max(able, key=lambda it: self._peak_w(it.name), default=None):
+        if largest := max(able, key=lambda it: self.peak_w(it.name), default=None):
             causes.append(f"at {largest.name}, {self._floor(largest, now).limited_by}")
         return "; ".join(causes)

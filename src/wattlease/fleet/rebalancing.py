@@ -1,12 +1,13 @@
 """Splitting a live event again: to mend it, to give cover back, or to lose less work."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from wattlease.fleet.contact import ShareWindow
 from wattlease.fleet.deals import Deal, Deals, agreed_split
 from wattlease.fleet.entries import SplitAgreed
 from wattlease.fleet.negotiation import Choice, Impasse, ShareTalks
+from wattlease.fleet.shortfalls import short_until_s
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.split import SiteMarket, covered_w, least_w
 from wattlease.ledger.records import EventRecord
@@ -70,9 +71,15 @@ class Rebalancer:
 
     def _look(self, event: EventRecord, pace: _Pace, now: LeaseTime) -> None:
         name, talks = event.request.id, self._talks(event, MOVE_S, now)
+        calendar_s = self._clock.seconds(now)
+        short_s = short_until_s(event, talks, self._sites, calendar_s)
+        if short_s and short_s > calendar_s + MOVE_S:
+            # The newest target is the deepest, so to meet it early meets those before it too.
+            sooner = replace(talks.window, due_s=max(calendar_s + MOVE_S, event.due.timestamp()))
+            talks = self._deals.talks(name, talks.stakes, sooner, talks.target_w, now)
         standing = talks.standing(now)
         is_short = talks.total_w(standing) > talks.target_w
-        (self.short.add if is_short else self.short.discard)(name)
+        (self.short.add if is_short or short_s else self.short.discard)(name)
         able = [site for site, it in self._sites.contacts.items() if it.takes_shares(now)]
         needs_cover = any(hold.safe_w for hold in standing.values() if hold)
         if (situation := (event.revision, is_short, needs_cover, able)) != pace.situation:
@@ -158,6 +165,7 @@ class Rebalancer:
             return outcome
         if talks.total_w(outcome) > max(event.owed_w, before_w):
             raise RuntimeError(f"a new split of {talks.event!r} would be further from its target")
-        return SplitAgreed(
-            talks.event, agreed_split(event, talks, outcome, self._clock.seconds(now))
-        )
+        split = agreed_split(event, talks, outcome, self._clock.seconds(now))
+        # A site that counts at its peak keeps any holds that it has: they may yet count again.
+        unchanged = {site: talks.stakes[site] for site, hold in outcome.items() if hold is None}
+        return SplitAgreed(talks.event, split | unchanged)

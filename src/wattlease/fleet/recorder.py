@@ -8,6 +8,7 @@ from math import ceil, floor
 import numpy as np
 from msgspec.structs import replace
 
+from wattlease.fleet.contact import SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.entries import FleetAppend
 from wattlease.fleet.sites import Sites
@@ -44,7 +45,9 @@ class _SiteSeconds:
     complete_at_s: float = 0.0
     """When it last said that none would follow. A hold that is made later starts them again."""
 
-    def hear(self, asked_s: float, page: EventSeconds, _: LeaseTime) -> None:
+    def hear(self, contact: SiteContact, asked_s: float, page: EventSeconds, _: LeaseTime) -> None:
+        if contact.is_skewed:
+            page = page.without_bounds()
         self.runs += [run for run in page.runs if run.first_s + run.count > self.next_s]
         self.next_s = max(self.next_s, page.next_s)
         self.complete_at_s = asked_s if page.complete else 0.0
@@ -128,11 +131,12 @@ class FleetRecorder:
     def _ask(self, name: str, summing: _Summing, now: LeaseTime) -> None:
         summing.asked_at = now
         for site, seconds in summing.sites.items():
-            if site in self._sites.contacts and len(seconds.runs) < RUNS_AHEAD:
+            contact = self._sites.contacts.get(site)
+            # After a silence a poll must come first, to show whether its calendar is right.
+            if contact and contact.in_reach(now) and len(seconds.runs) < RUNS_AHEAD:
                 request = api.GetShareSeconds(self._sites.fleet, site, name, seconds.next_s)
-                self._sites.ask(
-                    request, EventSeconds, partial(seconds.hear, self._clock.seconds(now)), now
-                )
+                heard = partial(seconds.hear, contact, self._clock.seconds(now))
+                self._sites.ask(request, EventSeconds, heard, now)
 
     def _log(self, event: EventRecord, summing: _Summing, calendar_s: float) -> None:
         split = self._ledger.state.splits[event.request.id]
@@ -208,7 +212,8 @@ def _reach(
         (summing.sites[site], it.held_from_s) for site, it in split.items() if it.held_from_s
     ]
     if calendar_s > over_s and all(seconds.complete_at_s > over_s for seconds, _ in holders):
-        return max([over_s, *(seconds.next_s for seconds, _ in holders)]), True
+        traced_s = max([over_s, *(seconds.next_s for seconds, _ in holders)])
+        return min(traced_s, ceil(calendar_s)), True
     settled_s = min(
         (max(seconds.settled_s, _unheld_until_s(event, from_s)) for seconds, from_s in holders),
         default=NEVER,

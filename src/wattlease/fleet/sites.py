@@ -102,22 +102,24 @@ class Sites:
             return
         if isinstance(outcome, api.Problem):
             if outcome.code != "unavailable":
-                self._turned_away(question, outcome.message)
+                self._turned_away(question, outcome)
             return
         try:
             answer: object = msgspec.json.decode(outcome, type=question.kind)
         except msgspec.DecodeError as error:
-            self._turned_away(question, f"its answer cannot be read: {error}")
+            self._turned_away(
+                question, api.Problem("invalid", f"its answer cannot be read: {error}")
+            )
             return
         question.contact.heard_at = now
         question.answered(answer, now)
 
-    def _turned_away(self, question: _SiteQuestion, why: str) -> None:
-        contact = question.contact
+    def _turned_away(self, question: _SiteQuestion, problem: api.Problem) -> None:
+        contact, why = question.contact, problem.message
         if contact.error != why:
             self._host.log("site refused a request", site=contact.name, why=why)
         if question.kind is SiteOutlook:
-            contact.error = why
+            contact.error, contact.shut_out = why, problem.code in ("unauthorized", "conflict")
 
     def _heard(
         self,

@@ -41,6 +41,14 @@ class ShareHold(Struct, frozen=True):
     def limit_w(self) -> float:
         return self.request.target_w(0.0)
 
+    @property
+    def window_at_site_s(self) -> tuple[float, float]:
+        """When it is due and when it ends, on the site's calendar."""
+        if self.request.start is None:
+            raise ValueError(f"the hold {self.id!r} has no start")
+        due_s = self.request.start.timestamp() + self.request.deadline_s
+        return due_s, due_s + self.request.hold_s
+
 
 class Stake(Struct, frozen=True):
     """A site's part in one event. With no hold, it counts at its peak."""

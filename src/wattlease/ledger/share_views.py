@@ -48,6 +48,8 @@ def share_seconds(state: State, name: str, since_s: int) -> EventSeconds:
     next_s, complete = since_s, True
     for hold in holds:
         page = page_of_seconds(hold, next_s)
+        if any(finding.reason == "calendar_stepped" for finding in hold.findings):
+            page = page.without_bounds()
         # An earlier hold that is still being traced may yet fill a gap.
         if page.runs and (
             len(runs) >= RUNS_A_PAGE or not (complete or page.runs[0].first_s <= next_s)

@@ -33,3 +33,8 @@ class EventSeconds(Struct, frozen=True):
     """The `since_s` with which to ask for what follows."""
     complete: bool
     """Nothing follows, and nothing ever will."""
+
+    def without_bounds(self) -> "EventSeconds":
+        """For seconds that may bear the wrong times, and so prove nothing."""
+        runs = [SecondsRun(run.first_s, run.count, 0.0, run.likely_w, None) for run in self.runs]
+        return EventSeconds(runs, self.next_s, self.complete)
