@@ -152,7 +152,7 @@ def test_an_answer_states_the_start_the_hall_and_whose_baseline_counts(cluster, 
     assert {request.event.baseline_mw for request in cluster.asked} == {38}
     stated = {"hall east", "start 2031-07-01T17:00:00+02:00", "baseline 38 MW, as the grid states"}
     assert stated <= set(rows(result))
-    assert "hall all: the whole site" in rows(run(f"{command} {TERMS} --drop 6MW"))
+    assert "hall all of them" in rows(run(f"{command} {TERMS} --drop 6MW"))
 
 
 def test_a_preview_of_a_limit_states_the_feasible_limit(cluster, run):
