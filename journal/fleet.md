@@ -64,6 +64,23 @@ The last needs a dead leader's holds, a late release of them, and a client that 
 - **Cover came back after 11 s instead of 4.** The first site to reach its limit started a move with the long handover. A split that asks no site for more now always takes the short one.
 - **A restored site only stopped raising.** It still let another scheduler start jobs, and told its agents that nothing was promised. Reading the code found both.
 
+## Holds that stop counting
+
+The protocol proves that each site has *logged* its hold. A second reading asked when a logged hold still does not do its work, and found four cases. Each has a test in `tests/fleet/test_shortfalls.py` that failed first.
+
+| case | what happened | the rule now |
+| --- | --- | --- |
+| A site's calendar moves after a booking | Skew was checked only as a hold was made. With a site 30 s behind, the event was missed. Its seconds bore the same wrong times, so the verdict was `kept` | A hold counts only while its window, by the skew that is measured now, may still contain the fleet's. Seconds bound nothing if they come from a site that is skewed, or from a trace in which the site saw a step |
+| A share is withdrawn while a deeper target is still to apply | The rebalancer looked only at the window from the newest split on. It mended that, an hour away, and left the present hour short with no alarm | Every stretch from now on is added up |
+| A site revokes the fleet's token | The manual tells an operator to do that before withdrawing. The fleet took it for a cut link, and went on counting on the holds | A site that answers, but turns the fleet away, counts at its peak |
+| The holds that mend an event are not yet due | Status showed no risk for the 10 s in which power was over the target | Those stretches are added up too |
+
+For the second case, a split of its own for each stretch would lose the least work. But a split has one target, and the log has one split for each event. So the fleet brings the deepest target forward instead, which over-delivers until that target applies.
+
+A site that stops counting keeps its old hold. To release it would loosen the site just as its clock or its token is put right, and it would then have to shed again.
+
+To doubt the whole verdict for a skewed site, as a site does for its own step, was simpler. It would make `unknown` of every event that the other sites made up.
+
 ## Left open
 
 - An offer does not survive a site falling silent before it is taken. To promise that, the largest site would always have to count at its peak.

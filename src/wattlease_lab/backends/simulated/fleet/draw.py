@@ -22,6 +22,7 @@ _SPAN_S = 35.0
 _CONTROLLER_FAULTS: tuple[FaultKind, ...] = ("kill", "pause", "cut", "wipe", "rollback")
 _LINK_MISHAPS: tuple[MishapKind, ...] = ("weather", "stall", "one_way")
 _LEADER_MISHAPS: tuple[MishapKind, ...] = ("depose", "doze", "trip")
+_UPSETS: tuple[MishapKind, ...] = ("withdraw", "leave", "force_out", "step")
 
 
 def draw_fleet(seed: int) -> FleetPlan:
@@ -38,6 +39,7 @@ def draw_fleet(seed: int) -> FleetPlan:
     plan = FleetPlan(replace(fleet, events=events), "budget", options=options)
     plan = _wild(rng, plan) if rng.random() < 0.5 else _budgeted(rng, plan)
     plan = _with(plan, *_sites_own_faults(rng, plan.scenario), *_local_events(rng, plan))
+    plan = _with(plan, *_upsets(rng, plan))
     # A whole number comes back from a file as a float, which would change a stored plan's run.
     return msgspec.json.decode(msgspec.json.encode(_finish(plan)), type=FleetPlan)
 
@@ -141,6 +143,24 @@ def _wild(rng: Random, plan: FleetPlan) -> FleetPlan:
         )
         drawn.append(timed(rng, rng.choice(fleet.events), rng.choice(faults)))
     return replace(_with(plan, *drawn), standard="wild")
+
+
+def _upsets(rng: Random, plan: FleetPlan) -> Iterator[FleetMishap]:
+    """A site with events of its own keeps the right time, since those are judged by true time."""
+    fleet = plan.scenario
+    with_own = {event.site for event in fleet.events}
+    for site in range(len(fleet.sites)):
+        if site not in with_own and rng.random() < 0.3:
+            yield FleetMishap("skew", 0.0, 0.0, site)
+    for _ in range(rng.choice((0, 0, 1, 1, 2))):
+        kind, site = rng.choice(_UPSETS), rng.randrange(len(fleet.sites))
+        if kind != "step" or site not in with_own:
+            event = rng.choice(fleet.events)
+            before = FleetMishap(kind, 1.0, rng.uniform(1, end_s(event)), site)
+            during = FleetMishap(
+                kind, rng.uniform(event.at_s, end_s(event)), rng.uniform(1, 30), site
+            )
+            yield rng.choice((before, during, _mishap(rng, plan, kind, site)))
 
 
 def _mishap(rng: Random, plan: FleetPlan, kind: MishapKind, site: int | None) -> FleetMishap:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
+from wattlease_lab.backends.simulated.fleet.upsets import NOTICED_S
 from wattlease_lab.checks.findings import offer_id
 from wattlease_lab.checks.outages import Span
 from wattlease_lab.checks.windows import exchanges
@@ -31,4 +32,6 @@ def _losing_a_site(plan: FleetPlan, record: DrillRecord) -> Iterator[Span]:
     for mishap in (each for each in plan.mishaps if each.site is not None):
         end_s = mishap.at_s + mishap.for_s
         spans = {"weather": (mishap.at_s, end_s), "restore": (end_s, end_s)}
-        yield spans.get(mishap.kind, (mishap.at_s, mishap.at_s))
+        yield spans.get(
+            mishap.kind, (mishap.at_s, mishap.at_s + NOTICED_S * (mishap.kind == "step"))
+        )

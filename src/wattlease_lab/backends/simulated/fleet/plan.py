@@ -11,8 +11,9 @@ from wattlease_lab.backends.simulated.plan import EventOptions, SimPlan, load_pl
 from wattlease_lab.scenario.files import ScenarioError
 from wattlease_lab.scenario.fleets import FleetScenario
 
+UpsetKind = Literal["withdraw", "leave", "force_out", "skew", "step"]
 MishapKind = Literal[
-    "weather", "stall", "one_way", "depose", "doze", "trip", "slow_disk", "restore"
+    "weather", "stall", "one_way", "depose", "doze", "trip", "slow_disk", "restore", UpsetKind
 ]
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import partial
+from typing import get_args
 
 from msgspec.structs import replace
 
@@ -15,8 +16,9 @@ from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
 from wattlease_lab.backends.simulated.fleet.offers import overtaken
-from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan
+from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, UpsetKind
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
+from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.restores import Restorer
@@ -74,6 +76,9 @@ class FleetRun:
         self._site_clients = [Clients(cluster) for cluster in self.sites]
         self.clients = ApiClients(self.fleet)
         self._grid = Grid(self.fleet, self.clients, plan.options)
+        self._upsets = FleetUpsets(
+            self.fleet, self.clients, self._site_clients, self._grid.commitments
+        )
 
     def play(self) -> Outcome:
         return self._conclude(stopped_by(self._play))
@@ -90,7 +95,7 @@ class FleetRun:
         self.clients.read_status(READ_EVERY_S[self._plan.standard])
         for cluster, clients in zip(self.sites, self._site_clients, strict=True):
             clients.read_status(SITE_READ_EVERY_S)
-            self.clients.ask(_joining(cluster), _require_success)
+            self.clients.ask(joining(cluster), _require_success)
         needed_s, steady_s = script.SETTLE_S + script.lead_s(self._scenario), 0.0
         most_s = WARM_UP_S + max(script.measuring_s(cluster.site) for cluster in self.sites)
         while steady_s < needed_s:
@@ -113,7 +118,9 @@ class FleetRun:
     def _schedule(self) -> None:
         self._faults = FleetFaults(self.fleet)
         self._site_faults = [ScenarioFaults(x, DiskFaults(x, self._careful)) for x in self.sites]
-        self._oracle = ShareOracle(self.sites, self._grid.commitments, self._unsettled)
+        self._oracle = ShareOracle(
+            self.fleet, self._grid.commitments, self._unsettled, self._upsets, self.clients
+        )
         self.fleet.on_share_answered = self._oracle.read_logs
         stages = [
             script.SiteStage(cluster.genesis, _caller(clients), _caller(clients), faults.injector)
@@ -125,7 +132,8 @@ class FleetRun:
         script.start_fleet(self._scenario, grid, self._faults.injector, stages, negotiate)
         mishaps = FleetMishaps(self.fleet, self._faults, self._back_up_and_restore)
         for mishap in self._plan.mishaps:
-            self.world.at(mishap.at_s, mishaps.begin, mishap)
+            begin = self._upsets.begin if mishap.kind in get_args(UpsetKind) else mishaps.begin
+            self.world.at(mishap.at_s, begin, mishap)
 
     def _back_up_and_restore(self, mishap: FleetMishap) -> None:
         """The site forgets every share that it takes meanwhile."""
@@ -173,6 +181,9 @@ class FleetRun:
         if not self._careful:
             return judge(self.record, terms)
         late = set(grid.turned_down) if self._plan.standard == "wild" else set()
+        late |= {name for name, why in grid.turned_down.items() if self._all_had_left(why)}
+        # The record's checks know only the whole fleet, so `windows` alone judges these.
+        late |= {each.sent.id for each in grid.commitments if each.left_out}
         history = allowances.without_late(self.record.history, late)
         history = allowances.as_limits(history, (x for x in grid.commitments if x.shown_as_limit))
         events = tuple(x for x in terms.events if not late & {x.id, offer_id(x.id)})
@@ -182,6 +193,9 @@ class FleetRun:
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
         judgement.findings += (x for each in self.sites for x in each.envelope_oracle.findings)
         return judgement
+
+    def _all_had_left(self, why: str) -> bool:
+        return len(self._upsets.leavers) == len(self.sites) and "no site has joined" in why
 
     def _with_first_beats(self, findings: list[Finding], terms: CheckTerms) -> list[Finding]:
         """A rise that only the pulses of a fresh gap in the slices explain is counted apart."""
@@ -197,6 +211,10 @@ class FleetRun:
         lost_a_site = tuple(f"{name}: " for name in overtaken(self._plan, self.record))
         if self._careful and finding.rule == "offer" and finding.message.startswith(lost_a_site):
             return True
+        upsets, commitments = self._upsets, self._grid.commitments
+        upset = (x.sent.id for x in commitments if upsets.lost_a_share(x) or upsets.saw_a_step(x))
+        if finding.rule in ("deadline", "delivery") and finding.message.partition(":")[0] in upset:
+            return True
         wild = self._plan.standard == "wild"
         late = (
             x for each in exchanges(self.record.history) for x in targets.check_answer_time(each)
@@ -210,10 +228,3 @@ def _caller(clients: ApiClients) -> ClientContext:
 
 def _require_success(outcome: api.Outcome) -> None:
     view_of(outcome, object)
-
-
-def _joining(cluster: SimCluster) -> api.JoinSite:
-    """Nothing in the simulator dials the addresses, or looks at the credentials."""
-    site = cluster.site
-    addresses = tuple(f"{each.name}.{site.name}:7400" for each in site.controllers)
-    return api.JoinSite(site.name, addresses, "no authority", "no-token")

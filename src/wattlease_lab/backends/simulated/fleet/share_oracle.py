@@ -4,17 +4,22 @@ The meter shows a missing share only if that site then happens to draw too much.
 it at once, from what the fleet's client was told and from each site's committed log.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from datetime import datetime
 
+from wattlease_lab.backends.simulated.clients import ApiClients
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment, CommitmentSpan
+from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
+from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets
 from wattlease_lab.backends.simulated.world import ViolationError
 from wattlease_lab.promised import SHARE_PREFIX
 
 LOOK_S = 0.05
 RELEASE_S = 15.0
 """With nothing owed or asked, and no fault for this long, every share must have been released."""
+REMARK_S = 5.0
+"""With no fault for this long, a share that was lost must be made up, or shown as a risk."""
 _EDGE_S = 0.001
 """Times pass through the calendar, which rounds them."""
 _ROUNDING_MW = 1e-6
@@ -51,20 +56,26 @@ class _SiteShares:
         return min([self._peak_mw, *(x.target_mw for x in spans if x.from_s <= t_s <= x.to_s)])
 
     def _time_of(self, moment: datetime) -> float:
-        world = self._cluster.world
-        return world.t_s + (moment - world.calendar()).total_seconds()
+        world, ahead_s = self._cluster.world, self._cluster.controllers[0].calendar_ahead_s
+        return world.t_s + (moment - world.calendar(ahead_s)).total_seconds()
 
 
 class ShareOracle:
     def __init__(
         self,
-        clusters: Sequence[SimCluster],
+        fleet: SimFleet,
         commitments: list[Commitment],
         unsettled: Callable[[], bool],
+        upsets: FleetUpsets,
+        clients: ApiClients,
     ) -> None:
         """`unsettled` is true while a fault is in force, or a request has no answer."""
-        self._world, self._commitments, self._unsettled = clusters[0].world, commitments, unsettled
-        self.sites = [_SiteShares(cluster) for cluster in clusters]
+        self._world, self._commitments, self._unsettled = fleet.world, commitments, unsettled
+        self.sites = [_SiteShares(cluster) for cluster in fleet.sites.values()]
+        self._fleet, self._upsets, self._clients = fleet, upsets, clients
+        self._scoped: set[str] = set()
+        self._unremarked_s: dict[str, float] = {}
+        """By event: since when it has been short, with no fault and no word of it in status."""
         self._needed_s = 0.0
         self._look()
 
@@ -77,24 +88,46 @@ class ShareOracle:
         now_s = self._world.t_s
         self.read_logs()
         owing = [each for each in self._commitments if now_s < each.end_s]
-        for commitment in owing:
-            if not commitment.amending:
+        for commitment in filter(self._knows_sites_of, self._commitments):
+            if not (commitment.amending or self._upsets.saw_a_step(commitment)):
                 self._check_covered(commitment, now_s)
         if owing or self._unsettled():
             self._needed_s = now_s
         elif now_s > self._needed_s + RELEASE_S:
             self._check_released(now_s)
 
+    def _knows_sites_of(self, commitment: Commitment) -> bool:
+        """Once a site is leaving, only the fleet can say whether an event is still for it."""
+        name, leavers = commitment.sent.id, self._upsets.leavers
+        if name not in self._scoped:
+            logs = (each.core.state.splits for each in self._fleet.controllers if each.alive)
+            split = next((splits[name] for splits in logs if name in splits), {})
+            if split or not leavers:
+                commitment.left_out = tuple(x for x in leavers if self.sites[x].name not in split)
+                self._scoped.add(name)
+        return name in self._scoped
+
     def _check_covered(self, commitment: Commitment, now_s: float) -> None:
+        name, shortfall = commitment.sent.id, self._shortfall(commitment, now_s)
+        if shortfall and not self._upsets.lost_a_share(commitment):
+            raise ViolationError("shares", shortfall)
+        risks = self._clients.status.risks if self._clients.status else []
+        if not shortfall or self._unsettled() or any(risk.id == name for risk in risks):
+            self._unremarked_s.pop(name, None)
+        elif now_s > self._unremarked_s.setdefault(name, now_s) + REMARK_S:
+            raise ViolationError("shares", f"{shortfall}, but status shows no risk")
+
+    def _shortfall(self, commitment: Commitment, now_s: float) -> str | None:
+        sites = [it for number, it in enumerate(self.sites) if number not in commitment.left_out]
         for t_s, target_mw in self._moments(commitment, now_s):
-            limits_mw = [site.most_mw(t_s) for site in self.sites]
+            limits_mw = [site.most_mw(t_s) for site in sites]
             if sum(limits_mw) > target_mw + _ROUNDING_MW:
                 each = " + ".join(f"{limit_mw:.6g}" for limit_mw in limits_mw)
-                raise ViolationError(
-                    "shares",
+                return (
                     f"at {now_s:.2f} s, {commitment.sent.id} owed {target_mw:.6g} MW at "
-                    f"{t_s:.2f} s, and the sites' logs allowed {each} MW then",
+                    f"{t_s:.2f} s, and the sites' logs allowed {each} MW then"
                 )
+        return None
 
     def _moments(self, commitment: Commitment, now_s: float) -> Iterator[tuple[float, float]]:
         """Each time from which the sum could be higher than before, with the target then."""
