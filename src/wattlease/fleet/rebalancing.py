@@ -10,6 +10,7 @@ from wattlease.fleet.negotiation import Choice, Impasse, ShareTalks
 from wattlease.fleet.shortfalls import short_until_s
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.split import SiteMarket, covered_w, least_w
+from wattlease.fleet.state import Stake
 from wattlease.ledger.records import EventRecord
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.host import LogHost
@@ -167,5 +168,13 @@ class Rebalancer:
             raise RuntimeError(f"a new split of {talks.event!r} would be further from its target")
         split = agreed_split(event, talks, outcome, self._clock.seconds(now))
         # A site that counts at its peak keeps any holds that it has: they may yet count again.
-        unchanged = {site: talks.stakes[site] for site, hold in outcome.items() if hold is None}
-        return SplitAgreed(talks.event, split | unchanged)
+        for site, stake in talks.stakes.items():
+            if outcome[site] is None and self._may_still_hold(talks.event, site, stake, now):
+                split[site] = stake
+        return SplitAgreed(talks.event, split)
+
+    def _may_still_hold(self, event: str, site: str, stake: Stake, now: LeaseTime) -> bool:
+        contact, hold = self._sites.contacts.get(site), stake.lasting
+        if contact is None or hold is None:
+            return False
+        return not contact.has_lost(event, hold, self._clock.seconds(now))
