@@ -43,4 +43,15 @@ The change moves the limit from about 0.8 s to the deadline itself.
 **The same drill with the change still refused three of its eight offers,** and in all three power was at the target after 0.64 s. So late dates were a cause, and not the only one. The machine was busier than in the first run,
 and the two counts cannot be compared. Three of the five acceptances came after 0.8 s.
 
-The trace also showed the leader taking a whole look every 12 ms through those 0.4 s, on the cores that the relays were short of.
+## Fewer looks
+
+The trace also showed the leader taking a whole look every 12 ms, on the cores that the relays were short of. It now adds up the most that the new answers could give, and looks only if that covers what is unconfirmed, or after 0.1 s.
+The same drill ran with and without that, side by side on 4 cores each, with six events. Both had agents' dates, which put the median change 0.12 to 0.22 s before its report was read.
+
+| | accepted | confirmed after | looks | the leader's CPU until then |
+| --- | --- | --- | --- | --- |
+| a look for each batch of answers | 6 of 6 | 0.39 to 0.80 s, mean 0.66 | 14 to 23 | mean 0.28 s |
+| only if they could be enough | 6 of 6 | 0.54 to 0.65 s, mean 0.59 | 9 to 12 | mean 0.20 s |
+
+Neither refused, so this shows more margin, and does not show that the refusals are gone. Two of the three earlier ones had a step of 0.15 s in their last half second. I guessed at the search for shifts to fill late servers' gaps,
+and the second run also forbade those. But no profile of the first showed that search, so that part was dropped. The slow step is not traced.

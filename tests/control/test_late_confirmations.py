@@ -73,3 +73,18 @@ def test_an_order_that_arrives_too_late_for_power_to_fall_is_not_counted():
     offer_mw = live.event("?", 1, drop_mw=99).feasible_mw
     hold_messages(live, "relays", "servers", 0.88)
     assert live.event("e", 1, drop_mw=offer_mw).result == "refused"
+
+
+def test_the_leader_takes_no_whole_look_for_answers_that_cannot_yet_be_enough():
+    """On shared cores those looks slow the relays that the answers have to come through."""
+    live = sliced_site_with_its_budget_spent()
+    offer_mw = live.event("?", 1, drop_mw=99).feasible_mw
+    servers = frozenset(server.name for server in live.cluster.servers)
+    live.cluster.network.conditions.append(NetworkConditions(receivers=servers, delay_s=0.6))
+    live.send(api.SubmitEvent(api.EventRequest("e", 1, 5, drop_mw=offer_mw)))
+    looks, events = set(), live.leader.ledger.state.events
+    while "e" not in events:
+        live.wait(0.005)
+        looks.add(live.leader.latest.now)
+    assert events["e"].target_w is not None
+    assert len(looks) <= 16

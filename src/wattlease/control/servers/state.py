@@ -87,8 +87,10 @@ class ServerTable:
         table.switches, table.shifts = shared(self.switches), shared(self.shifts)
         return freeze(thawed(table))
 
-    def has_new_acknowledgements(self) -> bool:
-        return bool(self.acknowledged(np.flatnonzero(self.owed_since < NEVER)).any())
+    def newly_acknowledged(self) -> Ints:
+        """The servers that have answered an urgent order since the last look."""
+        owing = np.flatnonzero(self.owed_since < NEVER)
+        return owing[self.acknowledged(owing)]
 
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
