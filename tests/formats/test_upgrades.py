@@ -227,9 +227,12 @@ def test_0_4_0_opens_what_this_one_wrote_before_the_raise(folder):
         site.until("jobs/adopted", lambda job: job["token"] > saved["token"] and running(job))
         assert last_step(site, "adopted") >= step
 
+        # The old leader may have taken a later checkpoint, which is then the one to resume from.
+        newest = site.until("jobs/restored", running)["checkpoint"]
+        assert newest["progress_s"] >= saved["checkpoint"]["progress_s"]
         (program,) = psutil.Process(site.rank(*saved["servers"])["keeper"][0]).children()
         program.kill()
-        resumed = f"resumed at {saved['checkpoint']['progress_s']:.0f}\n"
+        resumed = f"resumed at {newest['progress_s']:.0f}\n"
         site.until("jobs/restored/log", lambda log: resumed in log["text"])
 
 
