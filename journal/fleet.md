@@ -81,6 +81,10 @@ A site that stops counting keeps its old hold. To release it would loosen the si
 
 To doubt the whole verdict for a skewed site, as a site does for its own step, was simpler. It would make `unknown` of every event that the other sites made up.
 
+## A short hold over-delivers
+
+Four copies of `small` delivered 149 to 160% of a 4.6% drop that was held for 2 s. The split was suspected, but the limits add up to the target. In the simulator that fleet gives 147 and 153% (two seeds), and one such site with no fleet gives 133 to 165% (six seeds). With a hold of 60 s the first of those seeds falls from 133 to 116%. A site aims lower by its jobs' swings until a window has been open long enough to average them, and each site does so alone. One margin for the whole fleet would be smaller, but a site that is cut off could not then keep its share by itself.
+
 ## Left open
 
 - A site notes a step of its calendar only while it traces a hold. So one that goes wrong earlier, and is put right later, all while the site is cut off, is seen by nobody. The site would have to log each step against every open hold.

@@ -1,6 +1,6 @@
 """One simulated run of a fleet, from its plan to the verdict on its summed record."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import get_args
 
@@ -11,6 +11,7 @@ from wattlease.model import api
 from wattlease_lab.backends.simulated import allowances, windows
 from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
 from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
@@ -182,17 +183,29 @@ class FleetRun:
             return judge(self.record, terms)
         late = set(grid.turned_down) if self._plan.standard == "wild" else set()
         late |= {name for name, why in grid.turned_down.items() if self._all_had_left(why)}
-        # The record's checks know only the whole fleet, so `windows` alone judges these.
-        late |= {each.sent.id for each in grid.commitments if each.left_out}
         history = allowances.without_late(self.record.history, late)
         history = allowances.as_limits(history, (x for x in grid.commitments if x.shown_as_limit))
         events = tuple(x for x in terms.events if not late & {x.id, offer_id(x.id)})
         terms = replace(terms, reads_per_s=0.0, events=events)
         judgement = judge(DrillRecord(meter, history), terms)
-        judgement.findings = self._with_first_beats(judgement.findings, terms)
+        findings = [each for each in judgement.findings if not self._is_misjudged(each)]
+        judgement.findings = self._with_first_beats(findings, terms)
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
         judgement.findings += (x for each in self.sites for x in each.envelope_oracle.findings)
         return judgement
+
+    def _is_misjudged(self, finding: Finding) -> bool:
+        """The record's checks sum every site, so `windows` judges an event that is for fewer."""
+        for_fewer = (each for each in self._grid.commitments if each.left_out)
+        return self._is_a_miss_of(for_fewer, finding)
+
+    def _is_a_miss_of(self, commitments: Iterable[Commitment], finding: Finding) -> bool:
+        named = finding.message.startswith(tuple(f"{each.sent.id}: " for each in commitments))
+        return named and finding.rule in ("deadline", "delivery") and not self._is_late(finding)
+
+    def _is_late(self, finding: Finding) -> bool:
+        """Whether it is about the time of an answer."""
+        return any(finding in targets.check_answer_time(x) for x in exchanges(self.record.history))
 
     def _all_had_left(self, why: str) -> bool:
         return len(self._upsets.leavers) == len(self.sites) and "no site has joined" in why
@@ -212,14 +225,11 @@ class FleetRun:
         if self._careful and finding.rule == "offer" and finding.message.startswith(lost_a_site):
             return True
         upsets, commitments = self._upsets, self._grid.commitments
-        upset = (x.sent.id for x in commitments if upsets.lost_a_share(x) or upsets.saw_a_step(x))
-        if finding.rule in ("deadline", "delivery") and finding.message.partition(":")[0] in upset:
+        upset = (x for x in commitments if upsets.lost_a_share(x) or upsets.saw_a_step(x))
+        if self._is_a_miss_of(upset, finding):
             return True
         wild = self._plan.standard == "wild"
-        late = (
-            x for each in exchanges(self.record.history) for x in targets.check_answer_time(each)
-        )
-        return finding.rule in _EXCUSED[self._plan.standard] or (wild and finding in late)
+        return finding.rule in _EXCUSED[self._plan.standard] or (wild and self._is_late(finding))
 
 
 def _caller(clients: ApiClients) -> ClientContext:
