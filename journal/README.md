@@ -160,6 +160,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Testing
 
+- [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
 - [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI.
 - [plant](plant.md): one simulated site for drills and the simulator.
 - [one-driver](one-driver.md): one driver for three back ends, and no fault code in the daemons.

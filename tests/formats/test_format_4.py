@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from tests.daemons.rig import LEASE, REPORT, small_site
 from wattlease.ledger import entries
-from wattlease.model import packing, tasks
+from wattlease.model import api, packing, tasks
 from wattlease.model.formats import TooNewError
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.leases import Grant
 from wattlease.model.release import THIS
+from wattlease.model.rollout import Rollout
 
 RELEASED = json.loads((Path(__file__).parent / "0.4.0/expected/layouts.json").read_bytes())
 NOON = datetime(2030, 1, 1, 12, tzinfo=UTC)
@@ -54,6 +55,13 @@ def test_a_later_task_or_reply_is_lost_and_the_rest_arrive():
 def test_what_would_change_its_meaning_is_refused(change):
     with pytest.raises(TooNewError):
         THIS.encode(entries.Record(4, NOON, "", change))
+
+
+def test_a_site_that_sets_a_later_key_is_refused():
+    site = small_site()
+    assert held(api.ApplySite(0, packing.pack(site), {}))
+    with pytest.raises(TooNewError):
+        held(api.ApplySite(0, packing.pack(replace(site, control=Rollout())), {}))
 
 
 def test_a_packed_inventory_has_only_the_old_keys():

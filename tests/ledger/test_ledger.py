@@ -1,5 +1,6 @@
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise
+from random import Random
 
 import pytest
 from hypothesis import given, settings
@@ -167,9 +168,18 @@ def test_a_verdict_rests_only_on_what_was_measured(
     assert (event.missed, event.unwatched) == (missed, unwatched)
 
 
-def test_a_year_of_events_keeps_every_answer_in_bounded_space():
-    ledger, points = Ledger(State()), [Point(second, 100.0, 0.0, 1.0) for second in range(1800)]
-    costs, sizes = dict.fromkeys(range(4000), 1.0), []
+def noisy_points():
+    """Half an hour of a large site's seconds, which hardly compress."""
+    rng = Random(1)
+    return [
+        Point(second, power_w, 0.0, 1.0, power_w - rng.uniform(1e4, 1e5), power_w + 1e5)
+        for second, power_w in enumerate(rng.gauss(32e6, 1e5) for _ in range(1800))
+    ]
+
+
+def year_of_events(points):
+    """The bytes that each old event takes, and those of the whole ledger."""
+    ledger, costs, sizes = Ledger(State()), dict.fromkeys(range(4000), 1.0), []
     for number in range(480):
         apply(ledger, accepted(str(number), start=NOON + timedelta(hours=18 * number)))
         apply(ledger, e.EventWatched(str(number), points, costs, 1.0, False, True))
@@ -177,9 +187,20 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
             sizes.append(len(encode(ledger.state)))
     assert len(ledger.state.events) == 480
     assert all(event.points or event.figures for event in ledger.state.events.values())
-    bytes_an_old_event = (sizes[1] - sizes[0]) / (479 - KEPT_TRACES)
+    return (sizes[1] - sizes[0]) / (479 - KEPT_TRACES), sizes[1]
+
+
+def test_a_year_of_events_keeps_every_answer_in_bounded_space():
+    points = [Point(second, 100.0, 0.0, 1.0) for second in range(1800)]
+    bytes_an_old_event, all_bytes = year_of_events(points)
     assert bytes_an_old_event < 1000
-    assert sizes[1] < 15e6
+    assert all_bytes < 15e6
+
+
+@pytest.mark.full
+def test_an_old_event_is_small_though_its_power_was_noisy():
+    bytes_an_old_event, _ = year_of_events(noisy_points())
+    assert bytes_an_old_event < 1000
 
 
 def test_another_format_is_refused_by_name():

@@ -1,0 +1,50 @@
+# A second reading of the tests that changed with the leader
+
+**Problem.** The leader was rebuilt after `376dbd3`, and about 280 files of tests and of the lab changed with it. A test that its author eases can hide the fault that it was written for.
+So someone who wrote none of them read the changes to existing tests, checks and oracles. Verdicts are from reading, unless they give a figure.
+
+## Weaker than before
+
+| test | what was lost | what was done |
+| --- | --- | --- |
+| `known/test_slow_ramp.py` | 12 of 20 seeds had come to pass, but with caps claimed as timed. With untimed caps all 20 still fail, at 43 to 51% of the limit. Timed ones give 49 to 63% | both kinds are run |
+| `test_reserves.py`, as the site ramps back | The old refusal at 20 s was wrong, since the load is back by then. But the new test no longer asked | it requires the acceptance |
+| a site change with a key that the format in use lacks | both of its tests went with format 2, though format 4 has the same rule | tested in `test_format_4.py` |
+
+## The oracle of loads
+
+It had been loosened at least six times, and no test planted a bug for it. I planted a fall that is wrong by one job in twenty, where it is meant to allow 2.5% of the baseline. It missed that both ways, which is now a known issue.
+
+| blind spot | remedy, not yet applied |
+| --- | --- |
+| A server that was switched off counted as unheard, so a job that had ended there could be counted for ever | a server that is off runs nothing |
+| The idle draw of servers that the leader had switched off could count as gone | only that of crashed ones may |
+| A live job counted once for each server that it had ever been placed on | it counts once |
+| A job that ended within a baseline, or later ran again on the same server, stayed in the part that is allowed for checkpoints and swings | it is taken out for the time that it ran |
+
+The other allowances have sound reasons: fans, ranks launched in the last 6 s, and a change of leader at a hold's edge. All three only excuse a drop that counts from too little.
+Two weaknesses have no remedy yet. A job that begins within a baseline is still allowed twice, and the allowance for a baseline's range is the product's own figure.
+
+With the remedies, the oracle finds two runs of the first 224 in which a drop counts from too much, both inside the fault budget. In seed 165 it is 4.6 kW of a 43.6 kW baseline, at one check just after a failover. In seed 211 it is 3.1 kW over 87.5 kW. Neither has been traced.
+
+## Looser, with a reason
+
+- **A fleet's refused offer** is excused if a site is lost between the two requests. That refusal is right, since a silent site counts at its peak. The excuse is wider than its reason: it covers any site, any shortfall and a bad link's whole spell. Drills do not have it.
+- **A fleet's baselines** give only misses in random runs. A site's do too, but a site has a second, exact check, and a fleet has none. A fleet's runs also ignore their sites' oracles of loads and of rises.
+- **`checks/held.py`** allows for boots, and for a move before the start that lowered the scope. Any fall counts as lowering it, however small. `checks/baseline.py` keeps its tolerances.
+
+## As strict as before
+
+- The oracle of shares reads the logs more often, and checks the same.
+- `test_calendars.py` makes all of its old restarts, and more. `oddities.py` and `test_calls.py` only gained cases. Late copies of a fleet's requests are tested in `tests/fleet`.
+- The tests of running beside 0.2.0 and 0.3.0 went with that behaviour, and one known issue with them. Both releases' stored data is now in the upgrade test. `test_rescoping.py` tested a set that no longer exists.
+- Of the other tests that left `tests/known`, two plans and the return from a save are kept. The one that asked for a new job's true draw before any reading was wrong, and its successor is strict on the unsafe side in every second.
+
+## Four reports that had no test
+
+| report | finding |
+| --- | --- |
+| A new leader forgets the load behind an offer | A bug against the second guarantee. Two of 20 jobs end during an event, and the offer is taken after 1.7 s: accepted 3 times of 3, and refused 3 of 3 if the leader is killed. It is now a known issue |
+| A new leader forgets a window's debt of energy | True, but I could make no miss of it. Heavier jobs and stuck caps, with a kill 1 to 3 s into the window, left only credit (9 runs). The two random runs with most debt of the first 30 still pass if none is ever repaid |
+| 12,000 servers were still measuring stops after 330 s | No fault. The fleet was steady at 344 s, and [that site alone takes 350 s](only-measured-counts.md). The manual says about 6 minutes |
+| The ledger's size passes only on constant power | Half true. With noise an old event takes 826 bytes for 696, under its limit of 1,000. A year takes 15.14 MB for 13.75, over its limit of 15. It is now a known issue |
