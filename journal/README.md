@@ -194,6 +194,7 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [envelope-breaches](envelope-breaches.md): the envelope's last breaches, the cover for failed caps, and the check's excuses.
 - [lent-shortfalls](lent-shortfalls.md): five means over their targets, and their two causes.
 - [one-bound](one-bound.md): one function for floors, shedding, confirming and verdicts, run in shadow beside the old sums.
+- [old-and-new-leader](old-and-new-leader.md): the rebuilt leader against the old one on fresh seeds, and what still fails.
 - [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.

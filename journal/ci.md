@@ -31,7 +31,7 @@ Those are sums, and not timed runs.
 | **Batches of 45 s from one pool, longest first** | about 2 s to start each | Chosen. A lane is only a number of cores, so there is no split to tune. |
 | Three cores for a cluster | 83 core-minutes more, or 2.6 minutes | The first choice. Clusters turned out to use 0.7 of a core, and pass on two. |
 | One core for quick tests in real time | would save about 22 core-minutes | Not tried. Some compare shares of CPU between processes. |
-| Simulations at idle priority on the real-time lane's cores | would save about 60 core-minutes | Not built. With autogroups, idle priority holds only within a session, and every job has a session of its own. |
+| Simulations at idle priority on the real-time lane's cores | would save about 60 core-minutes | Not built at first: see [below](#lending-idle-time-to-simulations). |
 | **No slow simulations on the lowest versions** | saves 34 core-minutes | Chosen. 1,760 cheaper ones still run there, as does every quick test in real time. |
 
 A wide batch at the head of the queue blocks the narrow ones behind it. Otherwise cores come free one at a time, and simulations take them all.
@@ -76,3 +76,22 @@ The sums above were low, since the rules added tests and made every warm-up long
 - A test of drivers failed when its own process paused for 0.25 s, since a driver that is slow to open is left alone for a while. An injected pause showed the same error. It now has a steady clock.
 - A test killed both slicers, waited until no process had their environment, and looked once. A dying process loses its environment before it closes its files, so the look could still find a slicer.
   It failed in 9 of 23 batches when repeated, and in none of 48 once it waited for the files. The daemons look again and again, so the product was right.
+
+## Lending idle time to simulations
+
+Real-time batches own about 300 core-minutes and use 100. Simulations now run in the rest. The fear was for the real-time tests, so a thread that
+sleeps 2 ms and works 1 ms was timed beside a spinning process on its core, 1,500 times:
+
+| the spinner, in a session of its own | lateness at p99, ms | worst |
+| --- | --- | --- |
+| at normal priority | 3.72 | 3.91 |
+| `SCHED_IDLE` | 3.69 | 4.04 |
+| **`SCHED_IDLE`, and its session's autogroup at niceness 19** | **0.16** | 0.31 |
+
+Pinning each simulation to one lent core was not built: behind a busy cluster it could run into its own time limit. They float over all cores, and only as many
+start as the expected load leaves room for. The run is now bound by CPU time, about 420 core-minutes.
+
+| commit | minutes | failures |
+| --- | --- | --- |
+| the first with the new leader and fleets | 13.9, without the lowest versions | 92. Sixty were one table of odd requests that lacked the fleet's fields. Two installs raced to make the same folder, which is mended. |
+| `69c3a08` | 16.2, beside other work | 11. Five were one test's set-up; [three are described apart](old-and-new-leader.md). |

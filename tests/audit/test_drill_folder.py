@@ -48,11 +48,14 @@ def test_a_changed_line_is_caught(sound, tmp_path, rule, kind, changes):
 
 @pytest.mark.parametrize(
     ("rule", "t_s", "column", "more"),
-    [("deadline", 30, 1, 20_000), ("ramp", 5, 1, 26_000), ("unpausable", 30, 5, 1)],
+    [("deadline", 30, 1, None), ("ramp", 5, 1, 26_000), ("unpausable", 30, 5, 1)],
 )
 def test_one_changed_sample_is_caught(sound, tmp_path, rule, t_s, column, more):
     header, *rows = (row.split(",") for row in (sound / "meter.csv").read_text().splitlines())
     row = next(row for row in rows if float(row[0]) >= t_s)
+    if more is None:  # Just past the 3% that a target allows.
+        answer = plant.of_type(plant.read_lines(sound / "history.jsonl"), "event_answer")[-1]
+        more = 1.035e6 * answer["target_mw"] - float(row[column])
     row[column] = str(float(row[column]) + more)
     shutil.copy(sound / "history.jsonl", tmp_path)
     (tmp_path / "meter.csv").write_text("\n".join(map(",".join, (header, *rows))))

@@ -1,0 +1,33 @@
+"""Random plans that still fail. journal/old-and-new-leader.md says what is known of each."""
+
+import lzma
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.known.marks import known
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.run import Run
+
+FAULTS = {
+    92000062: "power rises 0.4% more than the ramp's book allows for",
+    92000271: "a silent server with stray load counts at its peak in the load",
+    92000460: "a hall is 0.2% over its bound",
+    92000505: "a server of a slowly swinging job is 13% over its bound",
+    92100089: "power rises 12% faster than the ramp limit",
+    92100142: "a new leader counts a job that has just left twice",
+    92100161: "the site is 4.6% over its bound",
+    92100279: "a drop counts from 7% too much load",
+    92100443: "a drop counts from 14% too much load",
+}
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "seed", [pytest.param(seed, marks=known(fault)) for seed, fault in FAULTS.items()]
+)
+def test_a_random_plan_breaks_nothing(seed):
+    path = Path(__file__).with_name("plans") / f"{seed}.json.xz"
+    plan = msgspec.json.decode(lzma.decompress(path.read_bytes()), type=SimPlan)
+    assert Run(plan).play().violations == []
