@@ -81,6 +81,14 @@ A site that stops counting keeps its old hold. To release it would loosen the si
 
 To doubt the whole verdict for a skewed site, as a site does for its own step, was simpler. It would make `unknown` of every event that the other sites made up.
 
+## Holds that the leader does not know
+
+An independent model tester, on real processes, led to three more fixes.
+
+- **A repeated request released what a lost log had promised.** A share's message carries the whole wanted state, so any share under the same id replaces the old holds, even for a refusal. To carry them along, the new log would need their terms, which sites do not list. So it answers `conflict`, and sends such a site nothing under that id.
+- **A new leader forgot that a silent site had not heard of a cancel.** It went only by what sites had told it. For a site that it has never heard, it now goes by the logged holds, and so may name one that did hear.
+- **A booking that was put off, with the same end, kept its old holds,** since they contained the new window. Sites shed at the old time.
+
 ## A short hold over-delivers
 
 Four copies of `small` delivered 149 to 160% of a 4.6% drop that was held for 2 s. The split was suspected, but the limits add up to the target. In the simulator that fleet gives 147 and 153% (two seeds), and one such site with no fleet gives 133 to 165% (six seeds). With a hold of 60 s the first of those seeds falls from 133 to 116%. A site aims lower by its jobs' swings until a window has been open long enough to average them, and each site does so alone. One margin for the whole fleet would be smaller, but a site that is cut off could not then keep its share by itself.

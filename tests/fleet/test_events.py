@@ -1,5 +1,7 @@
 """A fleet's events, from the offer to the verdict, over real sites in virtual time."""
 
+from datetime import timedelta
+
 import pytest
 
 from tests.fleet.live import LOAD_MW, PEAK_MW, LiveFleet
@@ -191,3 +193,42 @@ def test_an_offer_stands_though_the_baseline_slips_before_it_is_taken(fleet):
     refusal = fleet.event("no", drop_mw=0.19)
     fleet.accepted(drop_mw=refusal.feasible_mw, baseline_mw=0.996 * refusal.baseline_mw)
     fleet.assert_met()
+
+
+@pytest.mark.parametrize("cut_off", [False, True])
+def test_a_new_log_releases_no_hold_that_a_lost_one_promised(fleet, cut_off):
+    request, hold = (
+        fleet.request(drop_mw=0.02),
+        fleet.request("fleet:e:1-1-1", 10, 600, limit_mw=0.05),
+    )
+    earlier = api.SetShare(fleet.fleet.site.name, "site-0", "e", (1, 1, 1), (hold.event,))
+    if cut_off:
+        fleet.cut(0)
+        fleet.wait(4)
+    fleet.ask(earlier, site=0, role="fleet")
+    fleet.wait(2)
+    answer = fleet.ask(request)
+    fleet.heal()
+    fleet.wait(8)
+    assert [it.request for it in fleet.holds(0)] == [hold.event]
+    assert cut_off or answer.code == "conflict"
+
+
+def test_a_new_leader_knows_from_the_log_that_a_silent_site_may_still_shed(fleet):
+    fleet.accepted(drop_mw=0.06, hold_s=600)
+    fleet.cut(2)
+    fleet.ask(api.CancelEvent("e"))
+    fleet.wait(3)
+    fleet.fleet.leader().kill()
+    fleet.wait(12)
+    status = fleet.ask(api.GetStatus())
+    assert [site.unreleased for site in status.sites] == [[], [], ["e"]]
+    assert status.power_mw == pytest.approx(3 * LOAD_MW - 0.02, rel=0.02)
+
+
+def test_a_booking_that_is_put_off_with_the_same_end_sheds_nothing_at_the_old_time(fleet):
+    answer = fleet.accepted(drop_mw=0.02, notice_s=30, hold_s=900)
+    later = api.AmendEvent("e", 1, hold_s=300, start=answer.start + timedelta(seconds=600))
+    assert fleet.ask(later).accepted
+    fleet.wait(3)
+    assert fleet.held_mw(answer.due) == pytest.approx(3 * PEAK_MW)

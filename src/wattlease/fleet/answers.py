@@ -9,6 +9,7 @@ from wattlease.fleet.entries import FleetChange, SplitAgreed
 from wattlease.fleet.negotiation import Impasse, ShareTalks
 from wattlease.fleet.offers import FleetOffers, check_length, feasible_w, window_of
 from wattlease.fleet.rebalancing import RELAX_S
+from wattlease.fleet.shares import ShareKeeper
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.views import fleet_event_view
 from wattlease.ledger.amending import amended, asks_more, is_repeat, refusal_of, was_overtaken
@@ -44,9 +45,11 @@ class _Undecided:
 
 
 class FleetAnswers:
-    def __init__(self, sites: Sites, deals: Deals, offers: FleetOffers, host: LogHost) -> None:
+    def __init__(
+        self, sites: Sites, keeper: ShareKeeper, deals: Deals, offers: FleetOffers, host: LogHost
+    ) -> None:
         self._sites, self._ledger, self._clock = sites, sites.ledger, sites.clock
-        self._deals, self._offers, self._host = deals, offers, host
+        self._keeper, self._deals, self._offers, self._host = keeper, deals, offers, host
         self._undecided: dict[str, _Undecided] = {}
 
     def is_deciding(self, name: str) -> bool:
@@ -64,6 +67,14 @@ class FleetAnswers:
             reply(encode(self._view(logged, now)))
         elif undecided:
             undecided.wait(reply)
+        elif any(
+            self._keeper.is_from_lost_log(request.id, it) for it in self._sites.contacts.values()
+        ):
+            raise ProblemError(
+                "conflict",
+                f"sites are keeping an event {request.id!r} from before this fleet's log was lost, "
+                "and will keep it to its end: give a new event another id",
+            )
         elif len(self._ledger.events.open.keys() | self._undecided.keys()) >= MAX_LIVE_FLEET_EVENTS:
             raise ProblemError("over_limit", f"{MAX_LIVE_FLEET_EVENTS} events are already booked")
         elif len(self._undecided) >= MAX_UNDECIDED:

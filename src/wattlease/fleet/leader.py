@@ -42,7 +42,7 @@ class FleetLeader:
         self._deals = deals = self.deals_type(sites, self.keeper, tenure.append)
         self._roster = SiteRoster(sites, self.keeper, tenure.append)
         self.offers = FleetOffers(sites, deals)
-        self.answers = FleetAnswers(sites, deals, self.offers, host)
+        self.answers = FleetAnswers(sites, self.keeper, deals, self.offers, host)
         self.rebalancer = Rebalancer(sites, deals, host)
         self.recorder = FleetRecorder(sites, deals, tenure.append)
         self.wake_at = now

@@ -6,12 +6,15 @@ from msgspec.structs import replace
 
 from wattlease.fleet import entries
 from wattlease.fleet.entries import FleetChange, FleetRecord
-from wattlease.fleet.state import FleetState, SiteRecord, Stake
+from wattlease.fleet.state import FleetState, ShareHold, SiteRecord, Stake
 from wattlease.ledger.entries import EventAmended, EventWatched
 from wattlease.ledger.event_book import EventBook
 from wattlease.model.views import AuditLine
 from wattlease.replication.audit import THE_CLUSTER, AuditRecord, Stamp
 from wattlease.replication.entries import CommonChange, apply_common, decides_call
+
+KEPT_CANCELS = 100
+"""So that booking and cancelling over and over cannot swell the snapshot."""
 
 
 def _in_order(name: str) -> str:
@@ -30,6 +33,15 @@ class FleetLedger:
         """The sites that a new event is for."""
         return [name for name, site in self.state.sites.items() if site.state == "member"]
 
+    def unended_holds(self, site: str, calendar_s: float) -> dict[str, list[ShareHold]]:
+        """By event: the logged holds that a site still has, unless it has heard of a release."""
+        found: dict[str, list[ShareHold]] = {}
+        for name, split in self.state.splits.items():
+            for hold in split[site].holds if site in split else ():
+                if calendar_s < hold.end_s:
+                    found.setdefault(name, []).append(hold)
+        return found
+
     def apply(self, record: FleetRecord) -> FleetChange:
         state, change = self.state, record.change
         state.format = max(state.format, record.format)
@@ -46,7 +58,7 @@ class FleetLedger:
         else:
             self.events.apply(change, record)
             if isinstance(change, EventWatched) and change.closed:
-                self._forget_old_splits()
+                self._forget_old_splits(record.at.timestamp())
         return change
 
     def _audit(self, record: Stamp, action: str, subject: str) -> None:
@@ -84,9 +96,18 @@ class FleetLedger:
             own = replace(record, actor=THE_CLUSTER)
             self._audit(own, "share lost", f"{lost.id} at {lost.site}")
 
-    def _forget_old_splits(self) -> None:
-        traced = {event.request.id for event in self.events.traced()}
-        self.state.splits = {name: it for name, it in self.state.splits.items() if name in traced}
+    def _forget_old_splits(self, calendar_s: float) -> None:
+        """A cancelled event's is kept until its holds end, since a site may not have heard."""
+        splits, kept = self.state.splits, {event.request.id for event in self.events.traced()}
+        unended = [
+            name
+            for name, split in splits.items()
+            if name not in kept
+            and name in self.state.events
+            and any(calendar_s < hold.end_s for stake in split.values() for hold in stake.holds)
+        ]
+        kept.update(unended[-KEPT_CANCELS:])
+        self.state.splits = {name: it for name, it in splits.items() if name in kept}
 
     def _change_site(self, change: entries.SiteChange, record: FleetRecord) -> None:
         sites = self.state.sites

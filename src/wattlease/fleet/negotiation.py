@@ -219,6 +219,8 @@ class ShareTalks:
             return fixed
         if self.event in contact.shares and contact.shares[self.event].withdrawn:
             return fixed
+        if self._keeper.is_from_lost_log(self.event, contact):
+            return fixed
         asked, quote = self._asked.get(site, ()), self._floor(contact, now)
         has_refused = any(hold.id in contact.refused for hold in asked)
         floor_w = quote.floor_w - (0.0 if has_refused else stretch * quote.slack_w)
@@ -259,6 +261,7 @@ class ShareTalks:
             fits = limit_w * (1 - CLOSE_ENOUGH) <= hold.limit_w <= limit_w
             if (
                 fits
+                and not self._clock.seconds(now) < hold.due_s < self.window.due_s  # It was put off.
                 and hold.end_s == self.window.end_s
                 and hold.safe_w <= max(bid.safe_w, hold.limit_w)
             ):

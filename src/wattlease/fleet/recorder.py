@@ -83,8 +83,8 @@ class FleetRecorder:
         """A site that is out of reach counts as it was last heard, and as estimated."""
         power_w = estimated_w = work = done = 0.0
         for contact in self._sites.contacts.values():
-            outlook, facts = contact.outlook, contact.facts
-            site_w = outlook.power_w if outlook else facts.baseline_w if facts else 0.0
+            outlook = contact.outlook
+            site_w = outlook.power_w if outlook else self._unheard_w(contact, now)
             power_w += site_w
             estimated_w += outlook.estimated_w if outlook and contact.in_reach(now) else site_w
             if outlook:
@@ -98,6 +98,13 @@ class FleetRecorder:
             estimated_w / 1e6,
             done / work if work else 1.0,
         )
+
+    def _unheard_w(self, contact: SiteContact, now: LeaseTime) -> float:
+        """For a site that this leader has never heard: its baseline, or a limit that it holds."""
+        calendar_s = self._clock.seconds(now)
+        by_event = self._ledger.unended_holds(contact.name, calendar_s).values()
+        limits_w = (it.limit_w for holds in by_event for it in holds if it.due_s <= calendar_s)
+        return min([contact.facts.baseline_w if contact.facts else 0.0, *limits_w])
 
     def tick(self, now: LeaseTime) -> None:
         if floor(now) > self._sampled_at:

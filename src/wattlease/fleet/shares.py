@@ -97,11 +97,18 @@ class ShareKeeper:
 
     def unreleased(self, contact: SiteContact, now: LeaseTime) -> list[str]:
         """The events for which a site may still shed, though none of its holds is wanted."""
-        return [
-            event
-            for event, share in contact.shares.items()
-            if share.held and not self.wanted(event, contact.name, now)
-        ]
+        held = [event for event, share in contact.shares.items() if share.held]
+        if contact.outlook is None:
+            held = list(self._ledger.unended_holds(contact.name, self._clock.seconds(now)))
+        return [event for event in held if not self.wanted(event, contact.name, now)]
+
+    def is_from_lost_log(self, event: str, contact: SiteContact) -> bool:
+        """Whether the site has holds for that id which an earlier log of this fleet made.
+
+        That log may have promised them, and any share that was sent now would release them.
+        """
+        held = contact.shares[event].held if event in contact.shares else {}
+        return any(self._mark not in hold for hold in held)
 
     def send(self, event: str, contact: SiteContact, now: LeaseTime) -> None:
         key, holds = (
@@ -130,11 +137,9 @@ class ShareKeeper:
         if any(contact.lacks(event, hold, calendar_s) for hold in wanted):
             return True
         held = contact.shares[event].held if event in contact.shares else {}
-        if not (extra := held.keys() - {hold.id for hold in wanted}):
+        if held.keys() <= {hold.id for hold in wanted} or self.is_from_lost_log(event, contact):
             return False
-        # An earlier log of this fleet, which has been lost, may have promised those of its own.
-        ours = all(self._mark in hold for hold in extra)
-        return logged is not None or (ours and now > self._sites.since + ORPHAN_S)
+        return logged is not None or now > self._sites.since + ORPHAN_S
 
 
 def as_sent(
