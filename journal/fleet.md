@@ -89,6 +89,8 @@ An independent model tester, on real processes, led to three more fixes.
 - **A new leader forgot that a silent site had not heard of a cancel.** It went only by what sites had told it. For a site that it has never heard, it now goes by the logged holds, and so may name one that did hear.
 - **A booking that was put off, with the same end, kept its old holds,** since they contained the new window. Sites shed at the old time.
 
+The tester also found that the fleet's recorder logged neither what overlapping events claim nor the load at a limit's start, so both claimed too much energy. The load now comes from the sites' baselines. The summed trace would not do, since sites begin to shed before the fleet's start.
+
 ## A short hold over-delivers
 
 Four copies of `small` delivered 149 to 160% of a 4.6% drop that was held for 2 s. The split was suspected, but the limits add up to the target. In the simulator that fleet gives 147 and 153% (two seeds), and one such site with no fleet gives 133 to 165% (six seeds). With a hold of 60 s the first of those seeds falls from 133 to 116%. A site aims lower by its jobs' swings until a window has been open long enough to average them, and each site does so alone. One margin for the whole fleet would be smaller, but a site that is cut off could not then keep its share by itself.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from wattlease.fleet.contact import SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.entries import FleetAppend
+from wattlease.fleet.settlement import shared_w, start_load
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.state import Split, Stake
 from wattlease.judging.judge import Judge
@@ -150,7 +151,8 @@ class FleetRecorder:
         until_s, closed = _reach(event, split, summing, calendar_s)
         if until_s > summing.next_s + SECONDS_AN_ENTRY:
             until_s, closed = summing.next_s + SECONDS_AN_ENTRY, False
-        if until_s <= summing.next_s and not closed:
+        load = start_load(event, split, self._sites, calendar_s)
+        if until_s <= summing.next_s and not (closed or load):
             return
         points = self._points(event, split, summing, until_s)
         watched = EventWatched(
@@ -161,6 +163,7 @@ class FleetRecorder:
             site_meter=False,
             closed=closed,
             origin=event.origin,
+            start_load=load,
             judgement=Judge(event).weigh(points, last=closed),
             traces=len(self._summings),
         )
@@ -186,9 +189,10 @@ class FleetRecorder:
         shares = np.interp(
             [it.offset_s for it in points], offsets_s, [it.work_share for it in self.recent]
         )
+        others_w = shared_w(event, points, self._ledger.state.events.values())
         return [
-            replace(point, work_share=float(share))
-            for point, share in zip(points, shares, strict=True)
+            replace(point, work_share=float(share), shared_w=float(other_w))
+            for point, share, other_w in zip(points, shares, others_w, strict=True)
         ]
 
     def _peak_w(self, site: str, stake: Stake) -> float:
