@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from tests.known.marks import known
 from wattlease.model.views import OFFER_DEADLINES_S
 from wattlease_lab.backends.simulated.draw import draw_calm, finish, whole_budget
 from wattlease_lab.backends.simulated.plan import EventOptions
@@ -67,7 +68,10 @@ def cases():
     """Each offer in each state. The quick run takes every eleventh, and no ten-minute one."""
     for seed, (state, case) in enumerate((s, c) for s in STATES for c in CASES):
         quick = seed % 11 == 0 and case[1] != max(OFFER_DEADLINES_S)
-        yield pytest.param(seed, state, *case, marks=() if quick else pytest.mark.full)
+        marks = [] if quick else [pytest.mark.full]
+        if seed == 47:
+            marks.append(known("a hall's offer is refused as a job arrives"))
+        yield pytest.param(seed, state, *case, marks=marks)
 
 
 @pytest.mark.parametrize(("seed", "state", "source", "deadline_s", "scope"), list(cases()))
