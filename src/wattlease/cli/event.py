@@ -19,7 +19,7 @@ from wattlease.cli.event_text import (
     render_event,
     render_preview,
 )
-from wattlease.cli.options import HallOption, IdOption, fresh_id, name
+from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, fresh_id, name
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
 
 if TYPE_CHECKING:
@@ -42,6 +42,10 @@ Baseline = Annotated[
     str | None,
     typer.Option(metavar="POWER", help="The grid's own baseline, for --drop to count from."),
 ]
+Mandatory = Annotated[
+    bool,
+    typer.Option("--mandatory", help="It cannot be refused: the site gives all that it can."),
+]
 At = Annotated[
     str | None,
     typer.Option(
@@ -61,6 +65,8 @@ def submit(
     baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
+    programme: ProgrammeOption = None,
+    mandatory: Mandatory = False,
     id: IdOption = None,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
@@ -69,7 +75,9 @@ def submit(
     from msgspec.structs import replace
 
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
-    request = terms.request(fresh_id("event") if id is None else name("--id", id), hall)
+    request = terms.request(
+        fresh_id("event") if id is None else name("--id", id), hall, programme, mandatory
+    )
     with connect(config, undecided=_may_have_been("accepted", request.id)) as client:
         if id is None and at is None:
             # Time lost to a failover then counts against the deadline. With the user's own id,
@@ -107,12 +115,14 @@ def preview(
     baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
+    programme: ProgrammeOption = None,
+    mandatory: Mandatory = False,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
     """Show whether an event would be accepted (else exit 3), and its cost. Books nothing."""
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
-    request = terms.request(fresh_id("preview"), hall)
+    request = terms.request(fresh_id("preview"), hall, programme, mandatory)
     with connect(config) as client:
         answer = client.preview_event(request)
     show(answer, output, partial(render_preview, request))

@@ -12,6 +12,10 @@ from wattlease.cli.terminal import fail
 from wattlease.config import quantities
 
 HallOption = Annotated[str | None, typer.Option("--hall", help="One hall, not the whole site.")]
+ProgrammeOption = Annotated[
+    str | None,
+    typer.Option("--programme", metavar="NAME", help="Drops of different programmes add up."),
+]
 IdOption = Annotated[
     str | None,
     typer.Option("--id", help="A name of your own, which makes the command safe to run again."),

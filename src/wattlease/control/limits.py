@@ -45,6 +45,15 @@ class Limit:
     """It only stands for a reserve in an objection, and is not to be governed by."""
     notice_s: float = 0.0
     """How long before its start it was asked for."""
+    ordered_w: float | None = None
+    """A lower level that the site tries to reach. Only `target_w` is promised."""
+    promised: bool = True
+    """False for the copy through which the governor pursues `ordered_w`."""
+
+    @property
+    def lowest_w(self) -> float:
+        """How far down the scope may be taken for it."""
+        return self.target_w if self.ordered_w is None else min(self.ordered_w, self.target_w)
 
     @property
     def title(self) -> str:
@@ -66,6 +75,18 @@ class Limit:
     def meets(self, scope: int) -> bool:
         """Whether it has servers in common with a scope."""
         return scope == WHOLE_SITE or self.covers(scope)
+
+
+def with_pursuits(limits: list[Limit]) -> list[Limit]:
+    """What the governor works to: each promise, and after it any lower level that was ordered."""
+    governed = []
+    for limit in limits:
+        governed.append(limit)
+        if limit.lowest_w < limit.target_w:
+            governed.append(
+                replace(limit, target_w=limit.lowest_w, part=~limit.part, promised=False)
+            )
+    return governed
 
 
 def binding(limits: list[Limit], now: LeaseTime) -> list[Limit]:

@@ -32,6 +32,17 @@ _OF_ONE_EVENT = (
 _NEED_THE_LEADER = api.SubmitEvent | api.AmendEvent | api.PreviewEvent | api.GetOffer | api.GetPower
 
 
+def _check_supported(request: api.Request) -> None:
+    """To ignore either term would sell a megawatt twice, or refuse what may not be refused."""
+    terms = request.event if isinstance(request, api.SubmitEvent | api.PreviewEvent) else request
+    if isinstance(terms, api.EventRequest | api.GetOffer) and terms.programme:
+        raise ProblemError(
+            "invalid", "a fleet sells to one programme: name none, or ask one of its sites"
+        )
+    if isinstance(terms, api.EventRequest) and terms.mandatory:
+        raise ProblemError("invalid", "a fleet takes no mandatory orders: send one to each site")
+
+
 class FleetLedgerHandler(CommonHandler[FleetChange]):
     """The requests that the log alone can answer. It stands in for a leader that keeps failing."""
 
@@ -41,6 +52,7 @@ class FleetLedgerHandler(CommonHandler[FleetChange]):
         self._refusals = RecentRefusals()
 
     def _prepared(self, request: api.Request, caller: Caller) -> api.Request:
+        _check_supported(request)
         events = self._state.events
         if isinstance(request, api.SubmitEvent | api.PreviewEvent):
             return replace(

@@ -167,9 +167,20 @@ class Judge:
             self._find("mean_over", window._replace(owed_w=owed_w), low_w)
         elif mean_w > owed_w:
             self._find("mean_in_doubt", window._replace(owed_w=owed_w), low_w)
+        self._weigh_order(low_w, mean_w)
         weighed = any(map(self._has, WEIGHED))
         if not weighed or evidence.shown_s <= LEAST_SHOWN * max(length_s - READING_AGE_S, 0.0):
             self._find("unread", window)
+
+    def _weigh_order(self, low_w: float, mean_w: float) -> None:
+        """The part of a mandatory order that was not promised is held to the same two tests."""
+        if (ordered_w := self._event.ordered_w) is None:
+            return
+        ordered = self._window._replace(owed_w=ordered_w)
+        highs_mw = (x.high_mw or 0.0 for x in self._findings if x.reason in WEIGHED)
+        high_w = max(highs_mw, default=inf) * 1e6
+        if mean_w > ordered_w or high_w > ordered.limit_w:
+            self._find("order_unmet", ordered, low_w, high_w)
 
     def _unsampled_credit_j(self) -> float:
         """A firing runs ahead of a share that is growing, in steps too short for a whole sample."""

@@ -1,9 +1,11 @@
 """What an event becomes under an amendment, before anyone asks whether that can be kept."""
 
+from collections.abc import Iterable
 from datetime import datetime, timedelta
 
 from msgspec.structs import replace
 
+from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord, Step, attempt_key
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.model.api import AmendEvent, EventRequest, ProblemError
@@ -41,25 +43,45 @@ def refusal_of(amendment: AmendEvent, event: EventRecord) -> tuple[float, str] |
     return None
 
 
-def amended(old: EventRecord, amendment: AmendEvent, actor: str, now: datetime) -> EventRecord:
+def amended(
+    old: EventRecord,
+    amendment: AmendEvent,
+    actor: str,
+    now: datetime,
+    live: Iterable[EventRecord] = (),
+) -> EventRecord:
+    """`live` has the events on whose programmes its drop may have to be stacked."""
+    _check_amendable(old, amendment, now)
+    request = _terms(old.request, amendment)
+    new = replace(old, request=request, revision=amendment.revision)
+    new.start = amendment.start or old.start
+    new.stacked_w = OtherProgrammes(request, live).after_amendment_w(old, new, now)
+    new.target_w = request.target_w(old.baseline_w) - new.stacked_w
+    if now >= old.due:
+        _amend_open(old, new, amendment, now)
+    new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
+    return new
+
+
+def _check_amendable(old: EventRecord, amendment: AmendEvent, now: datetime) -> None:
     name = old.request.id
     if old.target_w is None or old.cancelled_at is not None or old.closed or now >= old.end:
         state = "refused" if old.target_w is None else "cancelled" if old.cancelled_at else "over"
         raise ProblemError("conflict", f"event {name!r} is {state}, so it cannot be amended")
     if old.reserve is not None:
         raise ProblemError("conflict", f"{name!r} is a reserve's firing: it can only be cancelled")
+    if old.request.mandatory:
+        raise ProblemError(
+            "conflict", f"{name!r} is a mandatory order: send another, and then cancel this one"
+        )
+    if old.schedule is not None:
+        raise ProblemError(
+            "conflict", f"{name!r} is part of the schedule {old.schedule!r}: replace that"
+        )
     if amendment.revision != old.revision + 1:
         raise ProblemError(
             "conflict", f"event {name!r} is at revision {old.revision}: read it, and amend that"
         )
-    request = _terms(old.request, amendment)
-    target_w = request.target_w(old.baseline_w)
-    new = replace(old, request=request, revision=amendment.revision, target_w=target_w)
-    new.start = amendment.start or old.start
-    if now >= old.due:
-        _amend_open(old, new, amendment, now)
-    new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
-    return new
 
 
 def _amend_open(old: EventRecord, new: EventRecord, amendment: AmendEvent, now: datetime) -> None:
@@ -112,6 +134,8 @@ def _steps(old: EventRecord, new: EventRecord, now: datetime, within_s: float | 
     applies_at = now + timedelta(seconds=within_s or new.request.deadline_s)
     if within_s is None and new.owed_w > old.owed_w:
         applies_at = old.end
+    if new.stacked_w > old.stacked_w:  # The time that is added has been sold to another programme.
+        applies_at = min(applies_at, old.end)
     steps = []
     for since, until, owed_w in old.spans():
         if since <= now:

@@ -23,7 +23,8 @@ def check_times(event: EventRecord, calendar: datetime, led_s: float, late: bool
     late_s = (calendar - event.start).total_seconds() - event.request.deadline_s
     # A request that waited for the cluster is owed an answer. One sent late is a mistake.
     just_back = led_s < 2 * LATE_S
-    if late and late_s > (OUTAGE_S if just_back else LATE_S):
+    obeyed_late = event.request.mandatory and calendar < event.end
+    if late and not obeyed_late and late_s > (OUTAGE_S if just_back else LATE_S):
         raise ProblemError("invalid", f"the deadline passed {late_s:.0f} s ago: check start")
 
 
@@ -57,4 +58,5 @@ def answer_entry(
         terms.changed_at,
         terms.within_s,
         attempt,
+        event.stacked_w,
     )

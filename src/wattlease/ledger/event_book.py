@@ -128,6 +128,7 @@ class EventBook:
                 event.fallen_w = None
             event.start, event.target_w = amended.start, amended.target_w
             event.steps, event.refused_attempts = amended.steps, []
+            event.stacked_w = amended.stacked_w
             if record.format < 5:
                 event.refusals = {}
             if amended.asked_at is not None:

@@ -90,6 +90,9 @@ def event_view_at(
         rehearsal=event.rehearsal,
         reserve=event.reserve,
         baseline_range_mw=views.range_mw(event.baseline_range_w),
+        stacked_mw=event.stacked_w / 1e6,
+        ordered_mw=None if event.ordered_w is None else event.ordered_w / 1e6,
+        schedule=event.schedule,
     )
 
 
@@ -117,7 +120,9 @@ def verdict_of(event: EventRecord) -> views.Verdict:
         return "short" if _gave_all_it_had(event) else "missed"
     if not (event.judged or event.closed):
         return "pending"
-    return "unknown" if event.unwatched else "kept"
+    if event.unwatched:
+        return "unknown"
+    return "short" if any(x.reason == "order_unmet" for x in event.findings) else "kept"
 
 
 def _gave_all_it_had(event: EventRecord) -> bool:

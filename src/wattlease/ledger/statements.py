@@ -86,7 +86,7 @@ def _stated(event: EventRecord) -> StatedEvent:
         due=event.due,
         end=max(event.end, event.due),
         verdict=verdict_of(event),
-        owed_mw=max(counted_from_w(event) - event.owed_w, 0.0) / 1e6,
+        owed_mw=max(counted_from_w(event) - event.stacked_w - event.owed_w, 0.0) / 1e6,
         delivered_mwh=figures.delivered_mwh,
     )
 

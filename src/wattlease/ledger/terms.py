@@ -14,7 +14,9 @@ def all_terms(event: EventRecord) -> list[Terms]:
     request = event.first_request or event.request
     start = (request.start or event.origin) if event.revision else event.start
     due = start + timedelta(seconds=request.deadline_s)
-    target_w = request.target_w(event.baseline_w)
+    target_w = request.target_w(event.baseline_w) - event.stacked_w
+    if event.ordered_w is not None:
+        target_w = event.target_w or 0.0
     first = Terms(0, request, start, target_w, event.submitted_by, event.asked_at, due)
     return [first, newest_terms(event, "", None)] if event.revision else [first]
 

@@ -15,8 +15,9 @@ Reason = Literal[
     "load_in_doubt",
     "calendar_stepped",
     "too_little_load",
+    "order_unmet",
 ]
-NO_DOUBTS: tuple[Reason, ...] = ("under_limit", "too_little_load")
+NO_DOUBTS: tuple[Reason, ...] = ("under_limit", "too_little_load", "order_unmet")
 """A window with no other findings was kept."""
 
 MEANING: dict[Reason, str] = {
@@ -29,6 +30,7 @@ MEANING: dict[Reason, str] = {
     "load_in_doubt": "the load from which the drop is owed is not known",
     "calendar_stepped": "the controllers' calendar was stepped",
     "too_little_load": "the load was too low for the whole reserve to be firm",
+    "order_unmet": "power was not shown to be at the level that was ordered",
 }
 
 

@@ -21,7 +21,7 @@ _PATH = re.compile(r"[\w./+-]+")
 FOR_THE_GRID = frozenset(
     (
         # What was asked, by whom, and why it was answered so.
-        *("id", "accepted_ids", "last_id", "attempt", "event", "reserve"),
+        *("id", "accepted_ids", "last_id", "attempt", "event", "reserve", "schedule", "programme"),
         *(
             "submitted_by",
             "changed_by",

@@ -13,6 +13,7 @@ from wattlease.control.metering.history import History, Second
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.overlaps import shared_at
+from wattlease.ledger.programmes import claiming_order, sold_w
 from wattlease.ledger.records import EventRecord
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
@@ -73,6 +74,7 @@ class Claims:
         moments: defaultdict[str, int] = defaultdict(int)
         for inside, alike in groupby((since_s <= at_s) & (at_s < until_s), np.ndarray.tobytes):
             rows, count = np.flatnonzero(np.frombuffer(inside, bool)), len(list(alike))
+            rows = rows[claiming_order([self._owners[row] for row in rows.tolist()])]
             requests = [self._owners[row].request for row in rows.tolist()]
             halls = [request.hall for request in requests]
             shares_w = shared_at(halls, drop_w[rows].tolist(), owed_drop_w[rows].tolist())
@@ -83,8 +85,11 @@ class Claims:
 
     def _split(self, event: EventRecord) -> list[_ClaimedPart]:
         scope, from_w = self.inventory.scope(event.request.hall), counted_from_w(event)
+        most_w = sold_w(event) if event.stacked_w else np.inf
         return [
-            _ClaimedPart(since.timestamp(), until.timestamp(), scope, from_w, from_w - owed_w)
+            _ClaimedPart(
+                since.timestamp(), until.timestamp(), scope, from_w, min(from_w - owed_w, most_w)
+            )
             for since, until, owed_w in event.spans()
         ]
 

@@ -49,7 +49,7 @@ class HallHolds:
         """
         history, now = self._history, snapshot.now
         # Faults may be doing an event's work for it, and those seconds are not free either.
-        deep = [x for x in self._commitments.begun(now) if x.target_w < x.baseline_w]
+        deep = [x for x in self._commitments.begun(now) if x.lowest_w < x.baseline_w]
         scopes = {limit.scope for limit in (*acting, *deep)}
         limited = holding | [bool({hall, WHOLE_SITE} & scopes) for hall in range(len(holding))]
         begins, was_acting = bool((limited & ~history.held).any()), history.acting

@@ -122,7 +122,8 @@ def plan(given: PlanInput) -> RoundPlan:
         given.measuring,
         slices_stay=bool((~course.plan.run & view.draws.sliced & ~shed.run).any()),
     )
-    over = frozenset(each.limit.id for each in course.wanted if may_be_over(each, view, shed))
+    promised = (each for each in course.wanted if each.limit.promised)
+    over = frozenset(each.limit.id for each in promised if may_be_over(each, view, shed))
     credits_j = _credits_j(given, course.wanted)
     carried = course.carried._replace(at=view.now, credits_j=credits_j, uncapped=uncapped)
     return RoundPlan(falls, backstops, rises, over, holding, carried)

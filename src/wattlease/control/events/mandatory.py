@@ -1,0 +1,55 @@
+"""A mandatory order is never refused. What would have been its refusal's offer is its promise.
+
+Below that the site gives all that it can without breaking a promise that it has already made.
+"""
+
+from bisect import bisect_left
+from dataclasses import replace
+
+import numpy as np
+
+from wattlease.control.limits import Limit
+from wattlease.control.power import gate
+from wattlease.control.power.admission import harm
+from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.schedule import Schedule
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.records import EventRecord
+from wattlease.model.spoken import watts
+
+LEAST_W = 1.0
+"""A drop may be larger than the load. A level must still be above zero, for ratios to it."""
+LEVELS = 128
+"""So many are considered between an order and its promise, which takes seven tries."""
+
+
+def promise_firm_part(event: EventRecord, snapshot: SiteSnapshot) -> None:
+    """Turn a refusal into an acceptance of the drop that it had on offer.
+
+    With none on offer, the target is the most that the scope can draw, which promises nothing.
+    """
+    request, ended_w = event.request, event.fallen_w or 0.0
+    counted_w = ended_w if request.drop_mw else 0.0  # `owed_w` takes this off a target again.
+    ordered_w = max(request.target_w(event.baseline_w) - event.stacked_w - counted_w, LEAST_W)
+    firm_w = most_w(snapshot, snapshot.inventory.scope(request.hall))
+    if event.feasible_w:
+        firm_w = event.baseline_w - ended_w - event.stacked_w - event.feasible_w
+    event.target_w = max(firm_w, ordered_w) + counted_w
+    event.ordered_w, event.pursued_w = ordered_w, event.pursued_w or ordered_w
+
+
+def spare_other_promises(event: EventRecord, limit: Limit, schedule: Schedule) -> None:
+    """Pursue the order only as far as the gate lets the site go. `limit` is its firm part."""
+
+    def objection(level_w: float) -> Limit | None:
+        return gate.objection(
+            with_firm_part, schedule.of([*schedule.limits, replace(limit, ordered_w=level_w)])
+        )
+
+    with_firm_part = schedule.of([*schedule.limits, replace(limit, ordered_w=None)])
+    if other := objection(limit.lowest_w):
+        levels_w = np.linspace(limit.lowest_w, limit.target_w, LEVELS).tolist()
+        lowest = bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))
+        event.pursued_w = level_w = levels_w[lowest]
+        held_back = f"it is taken no lower than {watts(level_w)}, since {harm(other, '')}"
+        event.reason = f"{event.reason}; {held_back}"

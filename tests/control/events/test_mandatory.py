@@ -1,0 +1,76 @@
+"""A mandatory order gets all that the site can give, and only its firm part is a promise."""
+
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease.model.reserves import ReserveRequest
+from wattlease.reports.event_report import EventReport
+
+pytestmark = pytest.mark.slow
+
+
+def played_out(live, order):
+    live.wait(live.seconds(order.end) - live.world.t_s + 6)
+    return live.ask(api.GetEvent(order.id)), live.window_mw(order.due, order.end)
+
+
+def test_one_that_is_all_firm_is_an_event_like_any_other():
+    live = LiveSite()
+    order = live.event("order", 10, drop_mw=0.02, mandatory=True)
+    assert order.ordered_mw is None
+    assert live.ask(api.AmendEvent("order", 1, hold_s=60)).code == "conflict"
+    live.assert_kept(order)
+
+
+@pytest.mark.parametrize("terms", [{"limit_mw": 0.001}, {"drop_mw": 99}])
+def test_one_that_is_too_deep_gets_more_than_its_promise_through_a_failover(terms):
+    live = LiveSite()
+    offer = live.event("refused", 10, **terms)
+    order = live.event("order", 10, mandatory=True, **terms)
+    assert order.result == "accepted" and order.ordered_mw <= 0.001
+    assert order.target_mw == pytest.approx(offer.baseline_mw - offer.feasible_mw, rel=0.01)
+    live.cluster.leader().kill()
+    live.wait(20)
+    assert not live.status().at_risk
+    view, power_mw = played_out(live, order)
+    assert power_mw.max() < 0.9 * order.target_mw
+    assert view.verdict == "short"
+    assert "less than was ordered" in EventReport(live.ask(api.GetTrace("order"))).page()
+
+
+def test_one_that_is_met_though_it_was_not_firm_is_kept():
+    live = LiveSite()
+    offer = live.event("refused", 10, drop_mw=99)
+    level_mw = 0.93 * (offer.baseline_mw - offer.feasible_mw)
+    order = live.event("order", 10, limit_mw=level_mw, mandatory=True)
+    assert order.target_mw > order.ordered_mw == pytest.approx(level_mw)
+    view, power_mw = played_out(live, order)
+    assert power_mw.max() <= level_mw and view.verdict == "kept"
+
+
+def test_one_that_comes_after_its_deadline_is_obeyed_and_nothing_is_promised():
+    live = LiveSite()
+    live.wait(20)
+    before_mw = live.power_mw()
+    order = live.event("order", 1, 40, notice_s=-15, limit_mw=before_mw / 2, mandatory=True)
+    assert order.feasible_mw == 0 and order.target_mw > before_mw
+    live.wait(5)
+    assert live.power_mw() <= before_mw / 2
+    assert played_out(live, order)[0].verdict == "short"
+
+
+def test_it_leaves_the_load_that_a_reserve_has_been_promised():
+    live = LiveSite()
+    calendar = live.world.calendar
+    terms = ReserveRequest(
+        id="r", mw=0.03, deadline_s=2, hold_s=10, start=calendar(1), end=calendar(300)
+    )
+    assert live.ask(api.BookReserve(terms)).result == "accepted"
+    order = live.event("order", 10, limit_mw=0.001, mandatory=True)
+    assert "no lower than" in order.reason and "reserve 'r'" in order.reason
+    live.wait(25)
+    assert live.power_mw() <= order.target_mw and not live.status().at_risk
+    live.ask(api.CallReserve("r", "call"))
+    live.wait(25)
+    assert live.ask(api.GetReserve("r")).firings[0].verdict == "kept"
