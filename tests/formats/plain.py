@@ -10,7 +10,7 @@ def plain(value):
         return {str(key): plain(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
         return [plain(item) for item in value]
-    return msgspec.to_builtins(value)
+    return None if value is msgspec.UNSET else msgspec.to_builtins(value)
 
 
 def differences(old, new, place=""):
