@@ -13,9 +13,9 @@ So someone who wrote none of them read the changes to existing tests, checks and
 
 ## The oracle of loads
 
-It had been loosened at least six times, and no test planted a bug for it. I planted a fall that is wrong by one job in twenty, where it is meant to allow 2.5% of the baseline. It missed that both ways, which is now a known issue.
+It had been loosened at least six times, and no test planted a bug for it. I planted a fall that is wrong by one job in twenty, where it is meant to allow 2.5% of the baseline. It missed that both ways.
 
-| blind spot | remedy, not yet applied |
+| blind spot | remedy |
 | --- | --- |
 | A server that was switched off counted as unheard, so a job that had ended there could be counted for ever | a server that is off runs nothing |
 | The idle draw of servers that the leader had switched off could count as gone | only that of crashed ones may |

@@ -5,7 +5,9 @@ baseline less the load that has gone since. Both ways of getting that wrong are 
 second, whether or not anybody asks for a drop.
 """
 
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from heapq import nlargest
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +38,15 @@ class _Rank(NamedTuple):
     low_w: float
     first_s: float
     last_s: float
+    earlier_s: tuple[tuple[float, float], ...] = ()
+    """The same two times, for each earlier run of that job on that server."""
+
+    def mean_w(self, edges_s: list[float]) -> float:
+        """Its part of a baseline that it began before. The edges are each period's two ends."""
+        since_s, runs_s = edges_s[0], (*self.earlier_s, (self.first_s, self.last_s))
+        until_s = max((last_s for first_s, last_s in runs_s if first_s <= since_s), default=since_s)
+        ran_s = np.diff(np.minimum(edges_s, until_s))[::2].sum()
+        return (self.high_w + self.low_w) / 2 * float(ran_s / np.diff(edges_s)[::2].sum())
 
 
 class LoadOracle:
@@ -69,10 +80,13 @@ class LoadOracle:
         self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.span_w()[1] - idle_w
         for server in np.flatnonzero(load.jobs).tolist():
             job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
-            known = self._ranks.get((job, server))
-            first_s = known.first_s if known and known.last_s == before_s else now_s
+            first_s, earlier_s = now_s, tuple[tuple[float, float], ...]()
+            if (known := self._ranks.get((job, server))) and known.last_s == before_s:
+                first_s, earlier_s = known.first_s, known.earlier_s
+            elif known:
+                earlier_s = (*known.earlier_s, (known.first_s, known.last_s))
             watts = high_w, 2 * mean_w - high_w
-            self._ranks[job, server] = _Rank(job, server, *watts, first_s, now_s)
+            self._ranks[job, server] = _Rank(job, server, *watts, first_s, now_s, earlier_s)
 
     def _check(
         self, leader: Leader, snapshot: SiteSnapshot, scope: int, beyond_w: float
@@ -86,19 +100,18 @@ class LoadOracle:
         ranks = [
             x for x in self._ranks.values() if inside[x.server] and x.last_s > since_s - NEWS_S
         ]
-        edges = [edge for period in periods for edge in (period.since, period.until)][1:]
-        *_, held_s = edges_s = [self._seen_s - (at_s - edge.timestamp()) for edge in edges]
+        edges = [edge for period in periods for edge in (period.since, period.until)]
+        edges_s = [self._seen_s - (at_s - edge.timestamp()) for edge in edges]
         # A baseline is what the meter read, so its checkpoints and its swings stay in it.
-        throughout = (x for x in ranks if x.first_s <= since_s and held_s <= x.last_s)
+        jobs_w = sum(x.mean_w(edges_s) for x in ranks)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
-        rest_w = max(rest_w, baseline_w - sum(x.high_w + x.low_w for x in throughout) / 2)
-        left_w = rest_w + self._unlaunched_w(leader, snapshot, scope)
-        left_w += sum(x.high_w for x in ranks if self._may_count(x, leader, snapshot))
+        rest_w = max(rest_w, baseline_w - jobs_w)
+        left_w = rest_w + self._most_left_w(leader, snapshot, scope, ranks)
         fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
         gone_w = self._most_gone_w(leader, snapshot, scope, ranks, baseline_w)
-        if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(leader, edges_s):
+        if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(leader, edges_s[1:]):
             yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
 
     def _most_gone_w(
@@ -110,7 +123,9 @@ class LoadOracle:
         baseline_w: float,
     ) -> float:
         inventory = snapshot.inventory
-        gone_w = inventory.total(inventory.idle_w * snapshot.off, scope)
+        # A server that the leader has switched off comes back, so its idle draw has not gone.
+        crashed = snapshot.off & ~snapshot.envelope.standing.kept_off
+        gone_w = inventory.total(inventory.idle_w * crashed, scope)
         gone_w += sum(x.high_w - x.low_w * self._must_count(x, leader) for x in ranks)
         # Fans truly draw less for a while after a job has stood still.
         gone_w += self._fans_share * baseline_w
@@ -128,22 +143,36 @@ class LoadOracle:
         changed = any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
         return not changed and leader.ledger.state.format >= LOADS_FROM_FORMAT
 
-    def _unlaunched_w(self, leader: Leader, snapshot: SiteSnapshot, scope: int) -> float:
-        """Of live jobs that were placed there and never launched: what they drew elsewhere."""
-        inventory, jobs = snapshot.inventory, leader.ledger.state.jobs
-        ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
-        unlaunched = ((x, job) for x, job in self._placed if (job, x) not in self._ranks)
-        return sum(
-            ran_w.get(job, float(inventory.peak_w[server] - inventory.idle_w[server]))
-            for server, job in unlaunched
-            if job in jobs and not jobs[job].finished and inventory.within(scope)[server]
-        )
+    def _most_left_w(
+        self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+    ) -> float:
+        """Of ranks that may still run, and of live jobs that may have been sent away.
 
-    def _may_count(self, rank: _Rank, leader: Leader, snapshot: SiteSnapshot) -> bool:
-        """It may still run for all that the leader can know, or may have been sent away."""
-        job = leader.ledger.state.jobs.get(rank.job)
-        unheard = rank.last_s > self._seen_s - NEWS_S or not snapshot.responsive[rank.server]
-        return unheard or (job is not None and not job.finished)
+        Such a job counts once, however many of the scope's servers it has been on.
+        """
+        draws_w = self._unlaunched_w(snapshot, scope)
+        for rank in ranks:
+            draws_w[rank.job].append(rank.high_w)
+        counts = Counter(rank.job for rank in ranks if self._may_run(rank, snapshot))
+        for number in draws_w:
+            if (job := leader.ledger.state.jobs.get(number)) and not job.finished:
+                counts[number] = max(counts[number], job.spec.servers)
+        return sum(sum(nlargest(count, draws_w[number])) for number, count in counts.items())
+
+    def _unlaunched_w(self, snapshot: SiteSnapshot, scope: int) -> defaultdict[int, list[float]]:
+        """By job, for each rank that was placed there and never launched: its draw elsewhere."""
+        inventory, draws_w = snapshot.inventory, defaultdict(list)
+        inside, most_w = inventory.within(scope), inventory.peak_w - inventory.idle_w
+        ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
+        for server, job in self._placed:
+            if inside[server] and (job, server) not in self._ranks:
+                draws_w[job].append(ran_w.get(job, float(most_w[server])))
+        return draws_w
+
+    def _may_run(self, rank: _Rank, snapshot: SiteSnapshot) -> bool:
+        """For all that the leader can know. A server that is known to be off runs nothing."""
+        known = snapshot.responsive[rank.server] or snapshot.off[rank.server]
+        return rank.last_s > self._seen_s - NEWS_S or not known
 
     def _must_count(self, rank: _Rank, leader: Leader) -> bool:
         """It runs or is parked there. A rank that the ledger has given up is no lasting load."""
