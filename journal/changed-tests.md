@@ -25,7 +25,7 @@ It had been loosened at least six times, and no test planted a bug for it. I pla
 The other allowances have sound reasons: fans, ranks launched in the last 6 s, and a change of leader at a hold's edge. All three only excuse a drop that counts from too little.
 Two weaknesses have no remedy yet. A job that begins within a baseline is still allowed twice, and the allowance for a baseline's range is the product's own figure.
 
-With the remedies, the oracle finds two runs of the first 224 in which a drop counts from too much, both inside the fault budget. In seed 165 it is 4.6 kW of a 43.6 kW baseline, at one check just after a failover. In seed 211 it is 3.1 kW over 87.5 kW. Neither has been traced.
+With the remedies, the oracle finds two runs of the first 224 in which a drop counts from too much, both inside the fault budget. In seed 165 it is 4.6 kW of a 43.6 kW baseline, at one check just after a failover. In seed 211 it is 3.1 kW over 87.5 kW. Both were [a job's afterglow](one-load.md#three-kinds-of-phantom-load), which a new leader took for stray load.
 
 ## Looser, with a reason
 

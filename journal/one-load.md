@@ -51,3 +51,21 @@ The known test asked for a new job's true draw in the instant that it was placed
 **Size.** I expected 550 fewer lines, and the code is about 300 longer: logging the table and speaking to 0.4.0 cost more than the corrections did.
 
 **The drill's checker** rejected right baselines twice over. It took a server to be back when its boot began, and did not see that moving jobs ahead of an event's start holds a hall.
+
+## Three kinds of phantom load
+
+Six random runs had a drop that counted from too much. A dump of every server's figure beside the plant's showed three causes.
+
+| runs | cause | rule |
+| --- | --- | --- |
+| 165, 211, 92100142, 92100279 | Only the leader that saw a job leave knew that its server's meter, and then its fans, still showed that job. A successor took them for stray load, so a moved job counted twice | The ledger keeps when each server was vacated, for 180 s. It needs no new entry |
+| 92100443 | A job was given up on a silent server. The baseline still guessed it there, but the stored sum had only servers with a job, so its going was no fall | The stored sum has whatever the baseline has, on each server with no figure of its own |
+| 92000271 | A new leader's first figure for a silent server was the model's, which puts stray load at the peak, and silence never lowers a figure | A guess counts only as far as the server's last reading agrees |
+
+For the first I weighed three other rules, and built none of them. To admit no new stray load to the table early in a term works only while the log has rows, and leaves the bounds counting
+those servers at their caps. To keep the times in each replica's memory fails after a restart. A flag in the agent's report is the most direct, but changes every reading's format.
+
+**A stale baseline.** With one sample a second, an offer's baseline was 2% off just after a gang started. Each round now takes a sample while a step lies in a free scope's ten seconds.
+
+**Two reports whose means were 4 to 5% off** were traced in their records, sample by sample. In one, a gang of two started in a hall of six, and the leader heard of it a second later, in a window of 10.5 s.
+In the other, a new leader guessed a dead server at its safe cap for the 3.5 s until its switch was read, and the report marked that as estimated. Neither is in the arithmetic, and the manual now states the first.

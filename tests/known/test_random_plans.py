@@ -12,14 +12,10 @@ from wattlease_lab.backends.simulated.run import Run
 
 FAULTS = {
     92000062: "power rises 0.4% more than the ramp's book allows for",
-    92000271: "a silent server with stray load counts at its peak in the load",
     92000460: "a hall is 0.2% over its bound",
     92000505: "a server of a slowly swinging job is 13% over its bound",
     92100089: "power rises 12% faster than the ramp limit",
-    92100142: "a new leader counts a job that has just left twice",
     92100161: "the site is 4.6% over its bound",
-    92100279: "a drop counts from 7% too much load",
-    92100443: "a drop counts from 14% too much load",
 }
 
 

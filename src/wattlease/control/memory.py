@@ -10,6 +10,7 @@ Logged, and so read from the ledger:
   `Arrivals`               the starts that another scheduler was granted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
+  `Occupancy`              when jobs lately left servers, whose meters and fans still show them
   `StraySwings`            the largest step seen in load of no known job
   `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
                            left; events' seconds and verdicts; the firings of reserves
@@ -50,11 +51,10 @@ from collections.abc import Callable
 from wattlease.control.decisions import Decisions
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.entries import ActedFor, ShutdownsFailed, StartGranted, StraysStepped
-from wattlease.ledger.memory import GrantedStart, Preparations
+from wattlease.ledger.memory import MEMORY_FROM_FORMAT, GrantedStart, Preparations
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import ReserveStart
 
-FIRST_FORMAT = 5
 MOST_SHUTDOWNS = 500
 """In one entry, which so stays far under the largest that the log takes."""
 STRAY_MARGIN = 1.1
@@ -79,7 +79,7 @@ class Memory:
     @property
     def is_logged(self) -> bool:
         """False during an upgrade from the last release, whose log has no place for it."""
-        return self._ledger.state.format >= FIRST_FORMAT
+        return self._ledger.state.format >= MEMORY_FROM_FORMAT
 
     def act_for(self, event: str, more: Preparations) -> None:
         """Call it before the deed, so that no log has the deed without it."""

@@ -8,6 +8,7 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease.ledger.event_book import EventBook
+from wattlease.ledger.memory import MEMORY_FROM_FORMAT
 from wattlease.ledger.records import JobRecord, State
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
@@ -165,8 +166,7 @@ class JobBook:
             case entries.JobStopping(token=job.token) as stopping, "running" | "leaving":
                 self._stop(job, stopping, record)
             case entries.JobStopped(token=job.token), "stopping":
-                for name in job.servers:
-                    del self.job_on[name]
+                self._vacate(job.servers, record)
                 if job.then == "failed" and job.checkpoint:
                     job.kept_until = record.at + KEPT_FOR
                 self._enter(job, job.then)
@@ -193,7 +193,7 @@ class JobBook:
                 self._enter(job, "stopping" if job.placed else "cancelled")
                 self._audit(record, "job cancelled", job.id)
             case entries.ServersFreed() as freed, "running" | "stopping":
-                return self._free(job, set(freed.servers))
+                return self._free(job, set(freed.servers), record)
             case entries.JobAmended() as amended, "queued" | "running":
                 return self._amend(job, amended.spec)
             case entries.JobFinished(), "queued" | "running":
@@ -213,14 +213,19 @@ class JobBook:
         self.spec_bytes += _spec_bytes(job)
         return True
 
-    def _free(self, job: JobRecord, freed: set[str]) -> bool:
+    def _free(self, job: JobRecord, freed: set[str], record: entries.Record) -> bool:
         kept = tuple(name for name in job.servers if name not in freed)
         if not job.spec.external or len(kept) in (0, len(job.servers)):
             return False
-        for name in freed.intersection(job.servers):
-            del self.job_on[name]
+        self._vacate(tuple(name for name in job.servers if name in freed), record)
         job.servers, job.sessions = kept, ()
         return True
+
+    def _vacate(self, servers: tuple[str, ...], record: entries.Record) -> None:
+        for name in servers:
+            del self.job_on[name]
+        if self.state.format >= MEMORY_FROM_FORMAT:
+            self.state.memory.vacate(servers, record.at)
 
     def _stop(self, job: JobRecord, stopping: entries.JobStopping, record: entries.Record) -> None:
         job.failures += stopping.failed

@@ -6,10 +6,13 @@ from msgspec import Struct
 
 from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 
+MEMORY_FROM_FORMAT = 5
 GRANTED_S = GRANT_LIFE_S + 2.0
 """A start that another scheduler was granted is in its reports by then."""
 POSTPONED_S = 1.0
 """An event whose deadline moves later by more than this needs nothing done for it yet."""
+COOLING_S = 180.0
+"""A server's fans can run on for this long after its job has left."""
 
 
 class Preparations(Struct):
@@ -39,6 +42,17 @@ class FailedShutdown(Struct, frozen=True):
     cause: str
 
 
+class Vacated(Struct, frozen=True, array_like=True, gc=False):
+    """Servers that a job left together."""
+
+    calendar_s: float
+    servers: tuple[str, ...]
+
+    def is_recent(self, calendar_s: float) -> bool:
+        """One that lies far ahead was logged by a calendar that has since been put back."""
+        return abs(calendar_s - self.calendar_s) <= COOLING_S
+
+
 class LoggedMemory(Struct):
     acting: dict[str, Preparations] = {}
     """The events for which jobs have left or servers have been switched off."""
@@ -48,6 +62,12 @@ class LoggedMemory(Struct):
     """The servers that did not power off when they were told to."""
     stray_step_w: float = 0.0
     """The largest step that load of no known job has lately shown."""
+    vacated: list[Vacated] = []
+    """Oldest first. Their meters may still show the job or its fans, which is no other load."""
+
+    def vacate(self, servers: tuple[str, ...], at: datetime) -> None:
+        self.vacated.append(Vacated(at_s := at.timestamp(), servers))
+        del self.vacated[: next(n for n, x in enumerate(self.vacated) if x.is_recent(at_s))]
 
     def grant(self, request: ReserveStart, at: datetime) -> None:
         live = (each for each in self.starts if at < each.at + timedelta(seconds=GRANTED_S))

@@ -5,15 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.known.marks import known
 from tests.lab.backends.simulated.sites import WORK
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
-STALE = known("a read's baseline ends at the last sample, which may be a second old")
 
-
-@pytest.mark.parametrize("draw_w", [1800, 5000, pytest.param(WORK.busy_w, marks=STALE)])
+@pytest.mark.parametrize("draw_w", [1800, 5000, WORK.busy_w])
 def test_a_baseline_is_true_just_after_a_gang_starts(draw_w, monkeypatch):
     live = LiveSite(12, jobs=(JobGroup("work", 7, pausable=False),))
     physics = live.cluster.plant.physics

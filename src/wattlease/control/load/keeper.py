@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.load.readings import after_readings
+from wattlease.control.load.readings import NOISE, after_readings
 from wattlease.control.load.rows import ROWS_AN_ENTRY, Keyed, named, restored, unlogged
 from wattlease.control.load.table import LoadTable
 from wattlease.control.servers.inventory import Inventory
@@ -37,15 +37,16 @@ class LoadKeeper:
         return self._following(snapshot, held).by_scope_w(snapshot)
 
     def in_baseline_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
-        """The same, but that jobs which have yet to be read count as a baseline now counts them.
+        """The same, but that a server with no figure of its own counts as a baseline now counts it.
 
-        A fall is measured from this sum, so a job that it lacked could end unnoticed. The draw
-        of fetching a checkpoint is left out: the table never has it, so it would seem to have gone.
+        A fall is measured from this sum, so any load that it lacked could end unnoticed: a job that
+        has yet to be read, or one that has left the ledger and not yet the meter. The draw of
+        fetching a checkpoint is left out: the table never has it, so it would seem to have gone.
         """
-        table = self._following(snapshot, held)
+        table, idle_w = self._following(snapshot, held), self._inventory.idle_w
         fetching = snapshot.responsive & (snapshot.phase == Phase.FETCHING.value)
-        unread = snapshot.has_job & ~table.read & ~fetching
-        unread_w = (snapshot.estimate_w - self._inventory.idle_w) * unread
+        busy = snapshot.has_job | (snapshot.estimate_w > (1 + NOISE) * idle_w)
+        unread_w = (snapshot.estimate_w - idle_w) * (busy & ~table.read & ~fetching)
         return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
 
     def beyond_idle_w(self, servers: Ints) -> Floats | float:

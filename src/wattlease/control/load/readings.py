@@ -116,11 +116,15 @@ def _with_guesses_w(
     metered = snapshot.envelope.metered[at] & snapshot.running[at]
     # What a free hall's baseline guesses must be here too, or it could end unnoticed.
     guessed = (snapshot.silent[at] | snapshot.draws.blind[at]) & ~held[inventory.hall[at]]
-    # While a cap settles the estimate is a model's, which counts only as far as the meter agrees.
-    drawn_w = snapshot.envelope.server_table.readings["draw_w"][at] - inventory.idle_w[at]
+    # That, and the estimate while a cap settles, is a model's. It counts only as far as the
+    # server's last reading agrees, since the model puts load of no known job at its peak.
+    draw_w = snapshot.envelope.server_table.readings["draw_w"][at]
+    drawn_w = excess(draw_w - inventory.idle_w[at])
     settling = snapshot.controlled[at] & snapshot.running[at] & (SUDDEN * drawn_w > shown_w[at])
-    agreed_w = np.minimum(shown_w[at], drawn_w) * settling
-    load_w[at] = np.where(metered | guessed, shown_w[at], agreed_w)
+    # With no reading at all, a baseline soon counts it as having lost its lease.
+    unread_w = np.where(snapshot.silent[at], inventory.safe_cap_w[at] - inventory.idle_w[at], NEVER)
+    agreed_w = np.minimum(shown_w[at], np.where(draw_w > 0, drawn_w, unread_w))
+    load_w[at] = np.where(metered & ~guessed, shown_w[at], agreed_w * (settling | guessed))
     return load_w
 
 

@@ -90,7 +90,7 @@ class PowerRecorder:
         whole = history.close_second(snapshot.calendar_s)
         # A recovery is timed to a part of a second, and a site meter is checked against each round.
         closely = self.holds.recovering or self.inventory.site_metered
-        if self._cadence.takes(snapshot, anyway=for_answer or closely):
+        if self._cadence.takes(snapshot, for_answer or closely, bool(history.is_free.any())):
             self._add_sample(snapshot)
         self._untraced |= whole
         return whole

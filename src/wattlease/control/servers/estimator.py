@@ -50,9 +50,10 @@ class Knowledge(NamedTuple):
     means: _Means | None = None
 
     @classmethod
-    def none(cls, allocations: Allocations, since: LeaseTime) -> "Knowledge":
+    def none(cls, allocations: Allocations, since: LeaseTime, calendar_s: float) -> "Knowledge":
         inventory = allocations.inventory
-        occupancy, paused_by = Occupancy(allocations, since), np.full(inventory.count, NEVER)
+        occupancy = Occupancy(allocations, since, calendar_s)
+        paused_by = np.full(inventory.count, NEVER)
         return cls(Changes(inventory), occupancy, Profiles(inventory), paused_by)
 
 

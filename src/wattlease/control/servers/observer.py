@@ -32,7 +32,8 @@ class Observer:
     ) -> None:
         self._allocations, self._server_table = allocations, server_table
         self._grants, self._clock, self._estimator_type = grants, clock, estimator_type
-        self._known = Knowledge.none(allocations, server_table.since)
+        since = server_table.since
+        self._known = Knowledge.none(allocations, since, clock.seconds(since))
         self._scheduler = SchedulerReport.of(allocations.inventory)
         self._overcount_j: Floats = np.zeros(allocations.inventory.halls)
         self.latest: SiteSnapshot | None = None

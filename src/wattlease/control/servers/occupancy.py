@@ -11,6 +11,7 @@ from wattlease.control.frozen import freeze, unshare
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import ServerReadings
+from wattlease.ledger.memory import COOLING_S, MEMORY_FROM_FORMAT, Vacated
 from wattlease.model.api import Occupied
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
@@ -18,8 +19,6 @@ from wattlease.model.timing import LeaseTime
 WARM_SHARE = 0.05
 WARM_SIGMAS = 6.0
 """A server is busy if it draws that share above idle, beyond its meter's bias and noise."""
-COOLING_S = 180.0
-"""Fans run on after a job. For this long, only a draw that would make it taken shows other load."""
 LULL_S = 30.0
 """A job can be quiet for a while, so a server that was busy or taken stays so for this long."""
 MISSED_POLLS = 3
@@ -75,21 +74,16 @@ class Tenancy(NamedTuple):
 class Occupancy:
     """When each server was last seen busy, and whether with a job of ours."""
 
-    def __init__(self, allocations: Allocations, since: LeaseTime) -> None:
-        self._since = since
+    def __init__(self, allocations: Allocations, since: LeaseTime, calendar_s: float) -> None:
+        """The leader took office at `since`, which is `calendar_s` on the calendar."""
         self._inventory = inventory = allocations.inventory
         ratings = inventory.site.ratings
         error = ratings.meter_bias + WARM_SIGMAS * ratings.meter_noise
         self._busy_w = inventory.idle_w * (1 + WARM_SHARE + error)
         self._taken_w = inventory.idle_w + LOADED_SHARE * (inventory.min_cap_w - inventory.idle_w)
         self._ours, self._looked_at = np.zeros(inventory.count, bool), LONG_AGO
-        self._ours_at = np.full(inventory.count, LONG_AGO)
+        self._ours_at = since - _vacant_for_s(allocations, calendar_s)
         """For a server that has no job of ours: when it was last seen with one."""
-        self._lately_ours = np.zeros(inventory.count, bool)
-        """A job that waits was last here, and may have left just before this leader came."""
-        left = {name for job in allocations.interrupted.values() for name in job.servers}
-        index_of = inventory.site.index_of
-        self._lately_ours[[index_of[name] for name in left if name in index_of]] = True
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
         self._loud_until = np.full(inventory.count, since + LULL_S)
@@ -123,16 +117,15 @@ class Occupancy:
         return Tenancy(unregistered, hot, taken & (ours | unregistered))
 
     def _hot(self, at: Ints, heard: Floats, draw_w: Floats) -> Mask:
-        left_at = np.where(self._lately_ours[at], self._since, LONG_AGO)
-        cooled = heard > np.maximum(self._ours_at[at], left_at) + COOLING_S
+        """While fans may run on, only a draw that would make a server taken shows other load."""
+        cooled = heard > self._ours_at[at] + COOLING_S
         # Other load that has been seen there is not taken for fans while it is quiet.
         no_fans = (draw_w > self._taken_w[at]) | cooled | (heard < self._busy_until[at])
         return (draw_w > self._busy_w[at]) & no_fans
 
     def _note_load(self, at: Ints, hot: Mask, loud: Mask, heard: Floats) -> Mask:
         """Those that are hot with other load. A meter goes on showing our job for a moment."""
-        ratings = self._inventory.site.ratings
-        lag_s = ratings.pause_settle_s + ratings.cap_check_s
+        lag_s = _shown_for_s(self._inventory)
         if (hot := hot & (heard > self._ours_at[at] + lag_s)).any():
             unshare(self, "_first_hot_at", "_busy_until", "_loud_until")
             first = hot & (self._first_hot_at[at] == NEVER)
@@ -142,3 +135,24 @@ class Occupancy:
             self._busy_until[at[sure]] = heard[sure] + LULL_S
             self._loud_until[at[sure & loud]] = heard[sure & loud] + LULL_S
         return hot
+
+
+def _shown_for_s(inventory: Inventory) -> float:
+    """How long a meter can go on showing a job that has left."""
+    return inventory.site.ratings.pause_settle_s + inventory.site.ratings.cap_check_s
+
+
+def _vacant_for_s(allocations: Allocations, calendar_s: float) -> Floats:
+    """By server: how long ago a job left it, by the log. Infinite unless that was lately."""
+    state, inventory = allocations.ledger.state, allocations.inventory
+    vacated, index_of = state.memory.vacated, inventory.site.index_of
+    if state.format < MEMORY_FROM_FORMAT:  # With no times in the log, allow only for the fans.
+        left_s = calendar_s - _shown_for_s(inventory) - inventory.site.timing.renew_s
+        vacated = [Vacated(left_s, job.servers) for job in allocations.interrupted.values()]
+    vacant_s = np.full(inventory.count, NEVER)
+    for each in vacated:
+        if each.is_recent(calendar_s):
+            for name in each.servers:
+                if name in index_of:
+                    vacant_s[index_of[name]] = max(calendar_s - each.calendar_s, 0.0)
+    return vacant_s

@@ -1,0 +1,84 @@
+"""A drop counts from no load that is not there, such as a job that a meter only still shows."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+
+JOB_W = WORK.busy_w - GPU.idle_w
+
+
+def hold(live):
+    assert live.event("first", 10, hold_s=40, drop_mw=0.001).result == "accepted"
+    live.wait(3)
+
+
+def change_leader(live):
+    old = live.cluster.leader()
+    old.kill()
+    while not (live.cluster.leader() and live.leader and live.leader.ready):
+        live.wait(0.05)
+    old.revive()
+
+
+def test_a_new_leader_does_not_take_the_fans_of_ended_jobs_for_stray_load():
+    physics = PhysicsSettings(true_tail_share=0.1, true_tail_s=60)
+    live = LiveSite(8, physics=physics)
+    hold(live)
+    live.end_jobs(6)
+    live.wait(8)
+    load_w = live.load_w()
+    change_leader(live)
+    live.wait(6)
+    assert not live.snapshot().allocations.unregistered.any()
+    assert live.load_w() == pytest.approx(load_w, rel=0.01)
+
+
+def test_a_new_leader_counts_a_job_once_though_a_meter_still_shows_it_where_it_was():
+    live = LiveSite(8, jobs=(JobGroup("work", 6),), physics=PhysicsSettings(meter_lag_s=2.0))
+    name = live.cluster.genesis.running[0].id
+    was_on = live.leader.ledger.job_named[name].servers
+    live.ask(api.MoveJob(name))
+    while live.leader.ledger.job_named[name].servers == was_on:
+        live.wait(0.05)
+    change_leader(live)
+    snapshot = live.snapshot()
+    readings = snapshot.envelope.server_table.readings
+    assert readings["draw_w"][live.cluster.site.index_of[was_on[0]]] > 2 * GPU.idle_w
+    load_w = live.leader.loads.by_scope_w(snapshot, live.leader.history.held)[-1]
+    assert load_w < 1.02 * (8 * GPU.idle_w + 6 * JOB_W)
+    assert not snapshot.allocations.unregistered.any()
+
+
+def test_stray_load_on_a_silent_server_hides_no_fall():
+    light = replace(WORK, name="light", busy_w=4700)
+    jobs = JobGroup("work", 19), JobGroup("light", 1, registered=False)
+    live = LiveSite(20, workloads=(WORK, light), jobs=jobs)
+    live.cluster.network.cut.update(
+        [live.cluster.servers[min(live.cluster.plant.unregistered())].name]
+    )
+    live.wait(2)
+    change_leader(live)
+    live.wait(20)
+    hold(live)
+    live.end_jobs(2)
+    live.wait(5)
+    assert live.fallen_mw() * 1e6 == pytest.approx(2 * JOB_W, rel=0.06)
+
+
+def test_a_job_that_was_given_up_on_a_silent_server_is_a_fall_from_a_baseline_that_had_it():
+    live = LiveSite(20)
+    silent = live.cluster.servers[3]
+    live.cluster.network.cut.update([silent.name])
+    live.wait(15)
+    live.ask(api.DeclareDead(silent.name))
+    while live.leader.allocations.number[3]:
+        live.wait(0.2)
+    live.wait(8)
+    hold(live)
+    live.wait(15)
+    assert live.leader.history.baseline_w(-1) > 19 * WORK.busy_w + 3 * GPU.idle_w
+    assert live.load_w() < 1.005 * (19 * WORK.busy_w + GPU.idle_w)
