@@ -57,4 +57,4 @@ Both were found by bisection. Neither is mended, since a change to the leader dr
 `test_every_kind_of_fault` failed once. A store was killed at 26 s and came back on an old disk at 28 s. At 28.26 s a job heard that a checkpoint was acknowledged,
 which by then had one copy. The record was not kept. The leader vouches for a store for only 1.5 s, so the commit probably came while both copies existed,
 and the news was late. If a release is lost, as when the leader was cut off at 18 s, the job's next order to save, 10 s later, tells it of that checkpoint
-with no new look at its copies. That fits the times but is not proved, and the test is unchanged.
+with no new look at its copies. [The simulator later proved that](bugs/late-news-of-a-checkpoint.md).

@@ -39,6 +39,7 @@ class RankLifecycle:
         "_spent_token",
         "_start",
         "_stop",
+        "_unanswered",
         "_upload",
         "rank",
         "replies",
@@ -55,6 +56,8 @@ class RankLifecycle:
         self._save: Save | None = None
         self._upload: tuple[Transfer, float] | None = None
         self._saved: Saved | None = None
+        self._unanswered: Saved | None = None
+        """Its shard is stored, and no leader has said yet whether that checkpoint counts."""
         self.rank: Rank | None = runner.scan()
         self.replies: list[Reply] = []
 
@@ -92,9 +95,11 @@ class RankLifecycle:
         return Phase.SAVING if rank.awaits_verdict else _RUNNING
 
     def take_replies(self) -> tuple[Reply, ...]:
-        """For one report. Any report may be lost, so each one tells of a rank that has failed."""
-        replies, rank = tuple(self.replies), self.rank
+        """For one report. Any report or answer may be lost, so each one repeats what is open."""
+        replies, rank, saved = tuple(self.replies), self.rank, self._unanswered
         self.replies.clear()
+        if saved and rank and rank.token == saved.token and saved not in replies:
+            replies = *replies, saved
         if rank is not None and rank.shift_s:
             replies = *replies, Shifted(rank.token, rank.shift_s)
         if rank is not None and (rank.exit_code or rank.ended_when_told):
@@ -168,7 +173,7 @@ class RankLifecycle:
             if save.acknowledged:
                 self._acknowledge(save.acknowledged)
             self._drop_upload()
-            self._newest_save, self._save = save.number, save
+            self._newest_save, self._save, self._unanswered = save.number, save, None
         if self._save and self._save.number == save.number:
             self._order(save)
         elif self._saved and self._saved.number == save.number:
@@ -184,7 +189,7 @@ class RankLifecycle:
         # Only a later attempt outranks this, since that one may be holding the job for a move.
         if release.number >= max(self._newest_save, self.rank.held):
             self._drop_upload()
-            self._newest_save, self._save = release.number, None
+            self._newest_save, self._save, self._unanswered = release.number, None, None
             self._runner.release()
 
     def stop(self, stop: Stop) -> None:
@@ -246,6 +251,8 @@ class RankLifecycle:
                 self._begin_upload(save, rank)
             elif self._upload[0].finished:
                 self._end_save(self._uploaded(save, *self._upload))
+                # A held rank shows by its phase that it waits, and only the ramp may let it go.
+                self._unanswered = None if save.hold else self._saved
         except SaveError as error:
             self._fail(save, str(error))
 

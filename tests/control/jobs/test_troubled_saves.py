@@ -202,3 +202,37 @@ def test_a_drain_is_called_off_when_the_only_spare_server_is_lost_during_the_sav
     live.cluster.network.cut.clear()
     live.wait(120)
     assert live.ask(api.GetJob("job-1")).servers == [spare]
+
+
+def site_that_lost_a_release():
+    """Its one job has a checkpoint in the log, and the leader died before it passed that on."""
+    live = LiveSite(2, jobs=(JobGroup("work", 1, checkpoint_every_s=1e6),))
+    name = live.ask(api.GetJob("job-1")).servers[0]
+    agent = next(each for each in live.cluster.servers if each.name == name).agent
+    leader, heard = live.cluster.leader(), []
+    agent.hardware.acknowledge = agent.hardware.catch_up = heard.append
+    before = live.ask(api.CheckpointJob("job-1")).checkpoint.number
+    [job] = leader.core.ledger.state.jobs.values()
+    while job.checkpoint.number == before:
+        live.wait(0.0001)
+    leader.kill()
+    leader.revive()
+    heard.clear()
+    return live, job.checkpoint, heard
+
+
+def test_a_rank_hears_of_its_checkpoint_from_the_next_leader():
+    live, checkpoint, heard = site_that_lost_a_release()
+    live.wait(0.1)
+    assert not heard
+    live.wait(5)
+    assert set(heard) == {checkpoint.number}
+
+
+def test_late_news_of_a_checkpoint_waits_until_it_has_two_copies_again():
+    live, checkpoint, heard = site_that_lost_a_release()
+    next(x for x in live.cluster.stores if x.name == checkpoint.shards[0].stores[0]).kill()
+    live.wait(3)
+    assert not heard
+    live.wait(40)
+    assert set(heard) == {checkpoint.number}

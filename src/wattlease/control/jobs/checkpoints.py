@@ -7,6 +7,7 @@ from typing import TypeVar
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting, select
+from wattlease.control.copies.census import COPIES
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.outbox import Outbox
@@ -156,6 +157,7 @@ class Checkpoints:
         attempt = self.attempts.get(int(self.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
             self._explain(server, saved)
+            self._answer_late(server, saved)
             return
         if attempt.logged:
             return
@@ -168,6 +170,14 @@ class Checkpoints:
         attempt.saved[server] = saved
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
+
+    def _answer_late(self, server: int, saved: Saved) -> None:
+        """The rank never heard how its attempt ended. A store may have been lost since."""
+        job = self.allocations.job_on(server)
+        if job is None or (job.token, job.state) != (saved.token, "running") or not saved.shard:
+            return
+        if job.checkpoint is None or self.copy_manager.copies(job) >= COPIES:
+            self._release(job, [server], saved.number)
 
     def _note_rehearsal(self, server: int, saved: Saved) -> None:
         job = self.allocations.job_on(server)
