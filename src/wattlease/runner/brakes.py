@@ -14,11 +14,13 @@ from wattlease.runner.procfs import Process
 
 LAUNCHERS = ("srun", "mpirun", "mpiexec", "orterun", "prterun")
 """Left awake: they only pass output on, and would print a line into it for every SIGCONT."""
+NEXT_STEP_S = 0.2
+"""How often a job that is between two steps is looked for, while it should be stopped."""
 
 
 class Brake(Protocol):
     def hold(self, stopped: bool, paused: bool) -> bool:
-        """Stop the job or let it run. Cheap to repeat. False while it has no process in hand."""
+        """Stop the job or let it run. Cheap to repeat. False while it cannot find the job."""
 
 
 def brake_for(group: Group, bell: int) -> Brake:
@@ -48,6 +50,8 @@ class SignalBrake:
         self._stopped = self._paused = False
         self._handles: dict[Process, int] = {}
         """By the processes as the last search saw them."""
+        self._visible = False
+        """It was found in this pause, so with all of those processes ended it is between steps."""
         self._freezers = Freezers()
         self._found: SimpleQueue[tuple[dict[Process, int], Freezers]] = SimpleQueue()
         self._search = threading.Event()
@@ -63,13 +67,18 @@ class SignalBrake:
         if stopped > self._stopped or paused != self._paused:
             self._search.set()
         self._stopped, self._paused = stopped, paused
+        self._visible &= paused
         while not self._found.empty():
             self._adopt(*self._found.get())
-        return bool(self._handles)
+        return bool(self._handles) or self._visible
 
     def _adopt(self, found: dict[Process, int], freezers: Freezers) -> None:
         self._let_go(found, freezers)
         known, self._handles, self._freezers = self._handles, found, freezers
+        if found:
+            self._visible = self._paused
+        elif any(procfs.look_again(each.pid, each.started) for each in known):
+            self._visible = False
         for handle in known.values():
             os.close(handle)
         if self._stopped:
@@ -78,8 +87,15 @@ class SignalBrake:
             self._stop()
             if _names(self._handles) - _names(known):  # They may have forked before they stopped.
                 self._search.set()
+            elif self._visible and not found:
+                self._search_soon()
         else:
             self._resume(each for each in self._handles if each.state == "T")
+
+    def _search_soon(self) -> None:
+        timer = threading.Timer(NEXT_STEP_S, self._search.set)
+        timer.daemon = True
+        timer.start()
 
     def _let_go(self, kept: Iterable[Process], freezers: Freezers) -> None:
         """A tenant that may no longer be paused must not be left in the stop that it is in."""

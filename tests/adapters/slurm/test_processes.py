@@ -130,6 +130,39 @@ def test_finding_no_process_is_an_error_and_no_pause(node, extern):
     assert eventually(lambda: not scan(node.runner).pausing) and node.stopped() == [task]
 
 
+def test_a_job_stays_sliced_between_its_steps_and_the_next_is_stopped_at_once(node):
+    first, searches = node.step(WORK), []
+
+    class Watched(SlurmJob):
+        def members(self):
+            searches.append(super().members())
+            return searches[-1]
+
+    def after_a_search(*order):
+        count = len(searches)
+        brake.hold(*order)
+        eventually(lambda: searches[count:] and not searches[-1])
+        time.sleep(0.1)
+        return brake.hold(*order)
+
+    group = Watched(f"slurm:{node.job}", "n_1", print)
+    brake = SignalBrake(group, os.open(os.devnull, os.O_WRONLY))
+    eventually(lambda: brake.hold(True, True) and node.stopped() == [first])
+    brake.hold(False, True)
+    node.end()
+    eventually(lambda: not group.members())
+    assert after_a_search(True, True)
+    second = node.step(WORK, step=1)
+    eventually(lambda: brake.hold(True, True) and node.stopped() == [second])
+
+    brake.hold(False, False)
+    node.end()
+    eventually(lambda: not group.members())
+    time.sleep(0.5)
+    brake.hold(False, False)
+    eventually(lambda: not brake.hold(True, True))  # A new pause must find the job again.
+
+
 class Sliced:
     """A task in the cgroup that Slurm's v2 plugin would give it, with a slicer's brake on it."""
 
