@@ -65,11 +65,27 @@ class Observer:
 
     def view(self) -> SiteSnapshot:
         """The readings that were last observed, with every change that the ledger has had since."""
-        if self._inputs is None or self._shown is None:
+        if self._inputs is None or self._shown is None or self.latest is None:
             raise RuntimeError("the leader has not yet observed the site")
         if (stamp := self._allocations.stamp) != self._shown[0]:
-            self._shown = stamp, self._estimator_type(*self._inputs, self._allocations).look()[0]
+            known, sightings = self._inputs
+            sightings = self._less_stopped_ranks(sightings, self.latest)
+            self._shown = stamp, self._estimator_type(known, sightings, self._allocations).look()[0]
         return self._shown[1]
+
+    def _less_stopped_ranks(self, sightings: Sightings, seen: SiteSnapshot) -> Sightings:
+        """The ledger frees a server only once a newer report has proved that its rank is gone.
+
+        The older report still has that rank running. Beside the newer ledger it would look like
+        load of no known job, which can be neither paused nor parked.
+        """
+        live = self._allocations
+        freed = seen.current & (live.number != seen.allocations.number) & ~live.dead
+        if not freed.any():
+            return sightings
+        table = alias(sightings.server_table)
+        table.readings = table.readings.with_no_rank(freed)
+        return sightings._replace(server_table=table)
 
     def take_overcount_j(self) -> Floats:
         """By hall: energy in earlier views that later news shows was not drawn."""

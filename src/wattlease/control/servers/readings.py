@@ -5,7 +5,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease.control.arrays import LONG_AGO, Ints
+from wattlease.control.arrays import LONG_AGO, Ints, Mask
+from wattlease.control.frozen import freeze, thawed
 from wattlease.model import leases
 
 READING = np.dtype(leases.READING_FIELDS)
@@ -33,6 +34,13 @@ class ServerReadings:
     def of(self, servers: Ints | list[int] | int) -> dict[str, Any]:
         """The columns of only these servers."""
         return {name: column[servers] for name, column in vars(self).items()}
+
+    def with_no_rank(self, servers: Mask) -> "ServerReadings":
+        """A frozen copy in which these servers say that they hold no rank of any job."""
+        readings = thawed(self)
+        readings["token"][servers], readings["phase"][servers] = 0, leases.Phase.EMPTY
+        readings["flags"][servers] -= self["flags"][servers] & (leases.RUN | leases.PAUSING)
+        return freeze(readings)
 
     def merge(self, packed: bytes, offset_s: float) -> Ints:
         """Take a relay's rows, and give the servers whose rows were news.
