@@ -12,6 +12,7 @@ Logged, and so read from the ledger:
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
   `StraySwings`            the largest step seen in load of no known job
+  `Smoother.*`             the troughs of the jobs that are smoothed
   `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
                            left; events' seconds and verdicts; the firings of reserves
 
@@ -50,8 +51,14 @@ from collections.abc import Callable
 
 from wattlease.control.decisions import Decisions
 from wattlease.control.servers.inventory import Inventory
-from wattlease.ledger.entries import ActedFor, ShutdownsFailed, StartGranted, StraysStepped
-from wattlease.ledger.memory import MEMORY_FROM_FORMAT, GrantedStart, Preparations
+from wattlease.ledger.entries import (
+    ActedFor,
+    ShutdownsFailed,
+    StartGranted,
+    StraysStepped,
+    SwingsSeen,
+)
+from wattlease.ledger.memory import MEMORY_FROM_FORMAT, GrantedStart, Preparations, SeenSwing
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import ReserveStart
 
@@ -102,6 +109,10 @@ class Memory:
         logged_w = self._ledger.state.memory.stray_step_w
         if self.is_logged and not logged_w / 2 <= step_w <= logged_w:
             self._decisions.decide(StraysStepped, StraysStepped(STRAY_MARGIN * step_w))
+
+    def note_swings(self, seen: dict[int, SeenSwing]) -> None:
+        if self.is_logged and seen != self._ledger.state.memory.swings:
+            self._decisions.decide(SwingsSeen, SwingsSeen(seen))
 
     def tick(self) -> None:
         """Log whatever the ledger lacks: the log may have been busy, or the event not yet in it."""

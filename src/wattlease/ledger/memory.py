@@ -42,6 +42,13 @@ class FailedShutdown(Struct, frozen=True):
     cause: str
 
 
+class SeenSwing(Struct, frozen=True, array_like=True):
+    """Of one server of a job that is smoothed."""
+
+    trough_w: int
+    step_w: int
+
+
 class Vacated(Struct, frozen=True, array_like=True, gc=False):
     """Servers that a job left together."""
 
@@ -62,6 +69,8 @@ class LoggedMemory(Struct):
     """The servers that did not power off when they were told to."""
     stray_step_w: float = 0.0
     """The largest step that load of no known job has lately shown."""
+    swings: dict[int, SeenSwing] = {}
+    """By job number."""
     vacated: list[Vacated] = []
     """Oldest first. Their meters may still show the job or its fans, which is no other load."""
 

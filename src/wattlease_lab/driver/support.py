@@ -25,8 +25,6 @@ def _lacking(scenario: Scenario | FleetScenario) -> Iterator[str]:
         return
     if scenario.standing_limits:
         yield "standing limits ([[standing_limits]])"
-    if scenario.site.smooth:
-        yield "smoothing (smooth)"
     if scenario.site.ramp_mw_per_min is not None:
         yield "limit on a minute's ramp (ramp_mw_per_min)"
     if any(reserve.deadline_s < LEAST_DEADLINE_S for reserve in scenario.reserves):

@@ -21,7 +21,6 @@ from wattlease_lab.scenario.schema import load
     [
         ("follow", "standing_limits"),
         ("gentle", "ramp_mw_per_min"),
-        ("giant", "smooth"),
         ("blink", "deadline_s"),
     ],
 )

@@ -88,13 +88,17 @@ def _unrestrained(snapshot: SiteSnapshot, at_work: Mask) -> Mask:
     if snapshot.now < snapshot.envelope.server_table.since + unsettled_s:
         return np.zeros_like(at_work)  # The last leader may only just have let any of them go.
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
-    loose = (cap_w + 1 > snapshot.draws.high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
+    loose = (cap_w + 1 > snapshot.free_high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
 
 
 def _interval_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
     """Each server's mean beyond idle, if it was read at the top of its swing or at the bottom."""
     swing = pick(snapshot.profiles.swing.astype(np.float32), snapshot.allocations.workload)
+    smoothed = snapshot.smoothed.servers
+    swing[smoothed] = snapshot.step_w[smoothed] / (
+        2 * snapshot.smoothed.trough_w + snapshot.step_w[smoothed]
+    )
     reading_w, inventory = snapshot.estimate_w, snapshot.inventory
     high_w = np.minimum(reading_w / (1 - swing + 1e-6), inventory.peak_w)
     return excess(reading_w / (1 + swing) - inventory.idle_w), excess(high_w - inventory.idle_w)
@@ -133,7 +137,7 @@ def _first_figures_w(
 ) -> Floats:
     """The draw that the planner expects, if the first reading allows it, and else that reading."""
     likely, noise_w = snapshot.likely, NOISE * snapshot.estimate_w
-    expected_w = (likely.low_w + likely.high_w) / 2 - snapshot.inventory.idle_w
+    expected_w = likely.running_w(snapshot.most_cap_w) - snapshot.inventory.idle_w
     nearest_w = between(expected_w, low_w, high_w)
     return select(np.abs(nearest_w - expected_w) < noise_w, nearest_w, shown_w)
 

@@ -39,6 +39,8 @@ SETTLED = 0.1
 """For the ripple's sake, leaving a unit as it is costs this share of what changing it would."""
 TIE_BREAK = 0.01
 """Equal units get pause prices up to this far apart, so that a price can pause only some."""
+SAME_SHARE = 1e-5
+"""A share that has been through its logarithm comes back within this."""
 GOLDEN = 0.6180339887
 """Its multiples spread evenly between whole numbers, so neighbours get different tie breaks."""
 
@@ -62,7 +64,7 @@ class Plan:
     @classmethod
     def unlimited(cls, view: SiteSnapshot) -> "Plan":
         nowhere, zeros = np.zeros(view.inventory.count, bool), np.zeros(view.units.count)
-        return cls(view.inventory.peak_w, ~nowhere, nowhere, zeros > 0, zeros + 1, zeros, True)
+        return cls(view.most_cap_w, ~nowhere, nowhere, zeros > 0, zeros + 1, zeros, True)
 
 
 class Planner:
@@ -88,7 +90,8 @@ class Planner:
         self._span_w = (self._low_w + self._high_w) / 2 - self._idle_w
         self._slowdown = view.profiles.slowdown.astype(np.float32)[view.allocations.workload[heads]]
         self._least = self._share_at(view.least_cap_w[heads])
-        self._most = self._most_shares()
+        self._free = self._free_shares()
+        self._most = np.minimum(self._most_shares(), self._free)
         self._stopped_speed = units.least(self._slice_share()) * self._speed(self._least)
         self._site_w = self._watts(self._counted)
         self._cappable_w, self._stuck_w, self._stopped_w = map(units.sum_parts, self._site_w)
@@ -150,6 +153,13 @@ class Planner:
     def _speed(self, share: Floats) -> Floats:
         """By unit: it goes at the pace of its slowest part."""
         return self._units.least(share**self._slowdown)
+
+    def _free_shares(self) -> Floats | float:
+        """The share of its power at which each part runs with no limit. Smoothing lowers it."""
+        view, parts = self._view, self._units.parts
+        if not len(view.smoothed.servers):
+            return 1.0
+        return self._share_at((parts.sum(view.most_cap_w) / parts.size).astype(np.float32))
 
     def _most_shares(self) -> Floats:
         """A silent server will cap itself and slow its unit, so the rest may as well match it."""
@@ -287,8 +297,9 @@ class Planner:
         """`prices` chose the units to pause, and `cap_prices` choose the caps of the rest."""
         units, zones, paid = self._units, self._market.zones, self._paid(prices)
         share = self._curves.share(zones.paid(cap_prices))
+        cap_w = units.parts.spread(self._caps_w(share, paused[units.of_part]))
         return Plan(
-            cap_w=units.parts.spread(self._caps_w(share, paused[units.of_part])),
+            cap_w=np.minimum(cap_w, self._view.most_cap_w),
             run=~units.servers(paused),
             priced=zones.priced(prices) | units.servers(paid > FREE),
             paused=paused,
@@ -304,6 +315,7 @@ class Planner:
         # Above the bottom of a swing, a cap bites for only half of the time.
         cap_w = level_w + excess(level_w - self._low_w)
         # Under a limit a unit that gives nothing is capped at its usual peak, lest it want more.
-        cap_w = np.ceil(select(share < 1, cap_w, self._high_w)) * ~paused
+        gives = share < self._free - SAME_SHARE * (self._free < 1)
+        cap_w = np.ceil(select(gives, cap_w, self._high_w)) * ~paused
         cap_w[~self.limited[self._units.of_part] & ~paused] = NEVER
         return between(cap_w, inventory.min_cap_w[heads], inventory.peak_w[heads])

@@ -49,7 +49,9 @@ def rippling(draws: Draws) -> Mask:
 def light_phase_w(snapshot: SiteSnapshot) -> Floats:
     """By server: under a cap this low its job does not swing, though its meter may read high."""
     misread = snapshot.ratings.meter_bias + snapshot.ratings.meter_noise
-    return (snapshot.likely.high_w - snapshot.step_w) * (1 - misread)
+    light_w = snapshot.likely.high_w - snapshot.step_w
+    light_w[snapshot.smoothed.servers] = snapshot.smoothed.trough_w
+    return light_w * (1 - misread)
 
 
 def wanted_raises(
@@ -109,7 +111,7 @@ def _is_worth_an_order(
 ) -> Mask:
     """A small step of a cap is worth one only where no limit is tight, and it changes something."""
     high_w = snapshot.draws.high_w[at]
-    matters = (snapshot.cap_w[at] < high_w) | (plan.cap_w[at] >= snapshot.inventory.peak_w[at])
+    matters = (snapshot.cap_w[at] < high_w) | (plan.cap_w[at] >= snapshot.most_cap_w[at])
     loose = ~plan.priced[at] | (fine[at] & snapshot.rested[at])
     return (step_w > WORTH_AN_ORDER * high_w) | (matters & loose)
 
@@ -153,7 +155,12 @@ def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
     A gang runs at the pace of its slowest server. If some of its caps were lifted all the way
     before the others, all those servers would rise together with the last.
     """
-    size = snapshot.units.size[snapshot.units.row[at]].astype(np.float32)
+    units, smoothed = snapshot.units, snapshot.smoothed
+    # While a smoothed job's trough is looked for, only a few of its servers may go above it.
+    staying = smoothed.servers[smoothed.cap_w <= smoothed.trough_w]
+    staying = staying[snapshot.cap_w[staying] >= snapshot.most_cap_w[staying] - 1]
+    size = units.size - np.bincount(units.row[staying], minlength=units.count)
+    size = size[units.row[at]].clip(1).astype(np.float32)
     return np.maximum(ramp_limit.step_beside_w(snapshot.inventory.site, 0) / size, LEAST_STRIDE_W)
 
 

@@ -97,6 +97,7 @@ class _Course(NamedTuple):
 
 def plan(given: PlanInput) -> RoundPlan:
     view, parking, shed = given.view, given.parking, Shed(given.view)
+    shed.smooth()
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
     course = _course(given, parking.spared | launching)
@@ -186,7 +187,7 @@ def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
 
 
 def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
-    taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.draws.high_w))
+    taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.free_high_w))
     return view.inventory.scopes.any_by_hall(goal.priced | taken)
 
 

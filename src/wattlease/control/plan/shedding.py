@@ -144,6 +144,11 @@ class Shed:
             untried &= ~chosen
         return False
 
+    def smooth(self) -> None:
+        """Bring smoothed jobs down to the highest caps that they may have."""
+        at, cap_w = self._snapshot.smoothed.servers, self._snapshot.smoothed.cap_w
+        self.cap_w[at] = np.minimum(self.cap_w[at], cap_w)
+
     def stop(self, servers: Mask) -> None:
         """Pause those of these that may be paused, at the caps that they have."""
         self.run &= ~(servers & self._snapshot.allocations.pausable)

@@ -180,7 +180,7 @@ class RampDesk:
         self._unanswered = unanswered
 
     def _note_wanted(self, snapshot: SiteSnapshot, raises: Raises, capped: Ints) -> None:
-        self._capped_for_save &= (snapshot.cap_w < snapshot.inventory.peak_w) & snapshot.run
+        self._capped_for_save &= (snapshot.cap_w < snapshot.most_cap_w) & snapshot.run
         self._capped_for_save[capped] = True
         self._capped_for_save &= not self._headroom.rooms
         self.waiting = not self._capped_for_save[raises.servers].all()

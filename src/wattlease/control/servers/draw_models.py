@@ -14,6 +14,7 @@ from wattlease.control.frozen import freeze
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
+from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.stops import StopInterval
@@ -43,6 +44,17 @@ class JobWants(NamedTuple):
 
     def hold_for(self, units: Units, now: LeaseTime) -> bool:
         return units is self.units and now - self.at <= RELEARN_S
+
+    def with_troughs(self, smoothed: SmoothedServers) -> "JobWants":
+        """With what smoothing has seen of its jobs, whose agents never see them uncapped."""
+        if not len(at := smoothed.servers):
+            return self
+        seen, most = (_Swing(x.low_w.copy(), x.high_w.copy()) for x in (self.seen, self.most))
+        seen.low_w[at] = np.maximum(seen.low_w[at] * ~smoothed.found, smoothed.trough_w)
+        most.low_w[at] = np.maximum(most.low_w[at], smoothed.trough_w)
+        for swing in (seen, most):
+            swing.high_w[at] = np.maximum(swing.high_w[at], smoothed.top_w)
+        return self._replace(seen=freeze(seen), most=freeze(most))
 
 
 def learn_wants(

@@ -19,6 +19,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
 from wattlease.control.servers.profiles import Profiles
+from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import Muster, Standing, found_off
 from wattlease.control.servers.state import ServerTable
@@ -66,6 +67,7 @@ class Measurements(NamedTuple):
     """What the site meter shows beyond the servers."""
     meter_fault: str | None
     stray_step_w: float
+    smoothed: SmoothedServers = NONE_SMOOTHED
 
 
 class Sightings(NamedTuple):
@@ -103,6 +105,7 @@ class Estimator:
             table.readings, allocations, sightings.scheduler, off, sightings.now
         )
         self._allocations = self._frozen(allocations, self._tenancy.unregistered)
+        self._smoothed = sightings.measured.smoothed.still_on(self._allocations.token)
 
     def _frozen(self, live: Allocations, unregistered: Mask) -> FrozenAllocations:
         if self._known.allocations:
@@ -118,6 +121,7 @@ class Estimator:
         standing = muster.take(self._sightings.now)
         measured = standing.current & (readings["want_w"] > 0)
         models = self._models(standing, measured)
+        measured = self._smoothed.with_found(measured) & standing.current
         level_w = models.most.level_w(standing.cap_w, standing.running)
         changes.note(standing, models.most, level_w, readings["draw_w"])
         changes.date_freezes(standing, models.most, readings["stopped_s"])
@@ -139,6 +143,7 @@ class Estimator:
             wants = last.wants
         else:
             wants = learn_wants(self._profiles, allocations, table, measured, standing.now)
+            wants = wants.with_troughs(self._smoothed)
         sliced, draw_w = allocations.duty > 0, table.readings["draw_w"]
         failing = self._changes.failing(standing, wants.seen.low_w, sliced, draw_w)
         conditions = ServerConditions.of(standing, failing, allocations, table)
@@ -266,6 +271,7 @@ class Estimator:
             run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=self._sightings.measured.meter_fault,
             stray_step_w=self._sightings.measured.stray_step_w,
+            smoothed=self._smoothed,
             estimate_w=estimate_w,
             hot=self._tenancy.hot,
             returning=allocations.asleep & switches.worth_waiting_for(now),

@@ -18,6 +18,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
+from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import STUCK
@@ -54,6 +55,7 @@ class SiteSnapshot:
     meter_fault: str | None
     stray_step_w: float
     """The largest step that load of no known job may take."""
+    smoothed: SmoothedServers
     estimate_w: Floats
     """The best guess at each server's draw now."""
     hot: Mask
@@ -127,7 +129,7 @@ class SiteSnapshot:
     @derived
     def staying_w(self) -> Floats:
         """Each server's level with nothing held back, once the jobs that are leaving have left."""
-        return self.draws.occupied_w(self.inventory.peak_w, self.staying)
+        return self.draws.occupied_w(self.most_cap_w, self.staying)
 
     @derived
     def controlled(self) -> Mask:
@@ -246,6 +248,20 @@ class SiteSnapshot:
         )
 
     @derived
+    def most_cap_w(self) -> Floats:
+        """The cap that it has with no limit: its peak, unless its job is smoothed."""
+        if not len(self.smoothed.servers):
+            return self.inventory.peak_w
+        cap_w = self.inventory.peak_w.copy()
+        cap_w[self.smoothed.servers] = self.smoothed.cap_w
+        return cap_w
+
+    @derived
+    def free_high_w(self) -> Floats:
+        """The top of its job's swing under that cap. A cap this high takes nothing for a limit."""
+        return np.minimum(self.draws.high_w, self.most_cap_w)
+
+    @derived
     def job_swing_w(self) -> Floats:
         """How far each job swings either side of its level, once its orders have landed."""
         return self.units.sum(self.swing_w)
@@ -267,6 +283,9 @@ class SiteSnapshot:
         high_w = self.draws.high_w
         low_w = np.minimum(self.draws.low_w, high_w * (1 - swing) / (1 + swing))
         step_w: Floats = high_w - np.maximum(low_w, self.inventory.idle_w)
+        if len(at := self.smoothed.servers):
+            top_w = np.where(self.draws.capless[at], high_w[at], self.smoothed.cap_w)
+            step_w[at] = np.maximum(top_w - self.smoothed.trough_w, 0)
         return step_w
 
     @derived

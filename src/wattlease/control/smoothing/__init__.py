@@ -1,0 +1,1 @@
+"""Measuring the swings of large jobs, and capping those that would break the ramp limit."""

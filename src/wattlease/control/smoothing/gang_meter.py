@@ -1,0 +1,60 @@
+"""Reading a whole job's draw from its servers' meters, whose errors average out."""
+
+from collections.abc import Iterator
+from math import sqrt
+
+import numpy as np
+
+from wattlease.control.arrays import Ints
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.smoothing.troughs import GangReading
+from wattlease.model.leases import Phase
+from wattlease.model.timing import Ratings
+
+NOISE_SIGMAS = 6.0
+"""The highest and the lowest of a few dozen noisy means lie within this many deviations."""
+LEAST_NOISE_W = 2.0
+"""Caps are whole watts, so no finer difference means anything."""
+
+
+def noise_w(ratings: Ratings, draw_w: float, meters: int) -> float:
+    """The most by which noise alone can make two means of this many meters differ."""
+    return NOISE_SIGMAS * ratings.meter_noise * draw_w / sqrt(meters) + LEAST_NOISE_W
+
+
+class GangMeter:
+    """For some units of one table. It is made anew when a job comes or goes."""
+
+    def __init__(self, snapshot: SiteSnapshot, rows: Ints) -> None:
+        units = snapshot.units
+        chosen = np.zeros(units.count, bool)
+        chosen[rows] = True
+        servers = np.flatnonzero(units.servers(chosen))
+        workloads = len(snapshot.profiles.busy_w)
+        gang = units.row[servers] * workloads + snapshot.allocations.workload[servers]
+        order = np.argsort(gang, kind="stable")
+        self._servers = servers[order]
+        self._starts = np.flatnonzero(np.diff(gang[order], prepend=-1))
+        self._sizes = np.diff(self._starts, append=len(servers))
+        self.gangs: list[Ints] = np.split(self._servers, self._starts[1:])
+        """The servers of each unit. One that runs several workloads has a gang for each."""
+
+    def read(self, snapshot: SiteSnapshot) -> Iterator[GangReading | None]:
+        """One for each gang. It is None while the job saves, is paused or is getting new caps."""
+        at, starts, envelope = self._servers, self._starts, snapshot.envelope
+        controlled, cap_w = snapshot.controlled[at], envelope.standing.cap_w[at]
+        at_work = (snapshot.phase[at] == Phase.RUNNING.value) & snapshot.current[at]
+        at_work &= snapshot.running[at] & snapshot.run[at]
+        disturbed = np.logical_or.reduceat(controlled & ~at_work, starts)
+        obeys = controlled & ~snapshot.draws.capless[at]
+        highest_w = np.maximum.reduceat(cap_w * obeys, starts)
+        leading = obeys & (cap_w >= highest_w.repeat(self._sizes) - 1)
+        read = leading & snapshot.verified[at]
+        counts, wanted = (np.add.reduceat(x, starts, dtype=np.intp) for x in (read, leading))
+        draw_w = envelope.server_table.readings["draw_w"][at]
+        mean_w = np.add.reduceat(draw_w * read, starts, dtype=float) / counts.clip(1)
+        uncapped = highest_w >= snapshot.inventory.peak_w[at[starts]] - 1
+        columns = counts * (~disturbed & (2 * counts > wanted)), mean_w, highest_w, uncapped
+        for count, its_w, its_cap_w, free in zip(*(x.tolist() for x in columns), strict=True):
+            unsure_w = noise_w(snapshot.ratings, its_w, max(count, 1))
+            yield GangReading(its_w, its_cap_w, unsure_w, free) if count else None

@@ -1,0 +1,164 @@
+"""Watches the jobs that are large enough to matter, and sets the highest cap that each may have.
+
+With `smooth` off it only watches, so that status can name a job whose swing breaks the ramp limit.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, between, excess
+from wattlease.control.frozen import freeze
+from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.smoothing.allowance import next_allowed_w
+from wattlease.control.smoothing.gang_meter import GangMeter, noise_w
+from wattlease.control.smoothing.troughs import JobSwing
+from wattlease.control.units import Units
+from wattlease.ledger.memory import SeenSwing
+from wattlease.model.timing import LeaseTime
+
+READ_EVERY_S = 0.15
+"""Just under a round. The quick looks of an acceptance would show nothing new."""
+ALLOW_EVERY_S = 1.0
+"""The allowance is worked out this often, and whenever a job comes or goes."""
+MOST_WATCHED = 200
+"""The largest jobs. This bounds a round's work, and more jobs than this average out."""
+FIRST_SCOUTING_S = 240.0
+"""The site is not steady while a trough is first looked for, but for this long at most."""
+
+
+class WatchedJob(NamedTuple):
+    """The servers of one unit that run one workload. Most units have only one."""
+
+    number: int
+    row: int
+    servers: Ints
+    swing: JobSwing
+
+
+class Smoother:
+    def __init__(self, logged: dict[int, SeenSwing]) -> None:
+        """`logged` has what earlier leaders found, by job number."""
+        self._logged = logged
+        self._allowed_w = NEVER
+        """The largest step that any one unit may keep."""
+        self._read_at = self._allowed_at = LONG_AGO
+        self._units: Units | None = None
+        self._meter: GangMeter | None = None
+        self.watched: list[WatchedJob] = []
+        self.smoothed: dict[int, WatchedJob] = {}
+        self.caps = NONE_SMOOTHED
+        """For the next view."""
+
+    def is_scouting(self, now: LeaseTime) -> bool:
+        swings = (job.swing for job in self.smoothed.values())
+        return any(not x.found and now < x.watched_since + FIRST_SCOUTING_S for x in swings)
+
+    def seen(self) -> dict[int, SeenSwing]:
+        """What a successor must know: an event's caps may hide every trough when it takes over."""
+        swings = {number: job.swing for number, job in self.smoothed.items() if job.swing.found}
+        return {n: SeenSwing(round(x.trough_w), round(x.step_w)) for n, x in swings.items()}
+
+    def watch(self, snapshot: SiteSnapshot) -> None:
+        now, smooths = snapshot.now, snapshot.inventory.site.smooth
+        regrouped, self._units = snapshot.units is not self._units, snapshot.units
+        if not regrouped and now < self._read_at + READ_EVERY_S:
+            return
+        self._read_at, was_w = now, self._allowed_w
+        if regrouped:
+            self._choose(snapshot)
+        if smooths and (regrouped or now >= self._allowed_at + ALLOW_EVERY_S):
+            self._allowed_w, self._allowed_at = self._allowance_w(snapshot), now
+            if self._allowed_w != was_w:
+                self._choose(snapshot)
+        if self._meter is not None:
+            for job, reading in zip(self.watched, self._meter.read(snapshot), strict=True):
+                if reading is not None:
+                    job.swing.note(reading, self._each_allowed_w(job, snapshot), now)
+        if smooths:
+            self._cap(snapshot)
+
+    def _choose(self, snapshot: SiteSnapshot) -> None:
+        """Watch each unit that could swing by more than is allowed, whatever it has declared."""
+        units, inventory, numbers = snapshot.units, snapshot.inventory, snapshot.allocations.number
+        least_w = min(self._allowed_w, ramp_limit.most_ripple_w(inventory.site))
+        widest_w = max(kind.peak_w - kind.idle_w for kind in inventory.site.server_types)
+        rows = np.flatnonzero(units.size * widest_w > least_w)
+        rows = rows[numbers[units.heads[rows]] > 0]
+        rows = rows[np.argsort(-units.size[rows], kind="stable")][:MOST_WATCHED]
+        known, self.watched = {job.number: job.swing for job in self.watched}, []
+        self._meter = GangMeter(snapshot, rows) if len(rows) else None
+        for servers in self._meter.gangs if self._meter else ():
+            number = int(numbers[servers].min())
+            swing = known.get(number) or self._first_swing(number, servers, snapshot)
+            self.watched.append(WatchedJob(number, int(units.row[servers[0]]), servers, swing))
+
+    def _first_swing(self, number: int, servers: Ints, snapshot: SiteSnapshot) -> JobSwing:
+        """With nothing logged, no cap is raised before the scouts have found the trough."""
+        workload = snapshot.allocations.workload[servers[0]]
+        period_s = float(snapshot.profiles.swing_period_s[workload])
+        period_s += snapshot.inventory.site.timing.renew_s
+        if seen := self._logged.get(number):
+            return JobSwing(period_s, seen.trough_w, seen.step_w, snapshot.now)
+        guess_w = min(snapshot.likely.low_w[servers[0]], np.median(snapshot.cap_w[servers]))
+        return JobSwing(period_s, float(guess_w), None, snapshot.now)
+
+    def _allowance_w(self, snapshot: SiteSnapshot) -> float:
+        units, draws = snapshot.units, snapshot.draws
+        steps_w, fixed_w = units.sum(snapshot.step_w), np.zeros(units.count)
+        steps_w[[job.row for job in self.watched]] = 0
+        for job in self.watched:
+            at, step_w = job.servers, whole_step_w(job, snapshot)
+            lowest_w = np.where(draws.capless[at], NEVER, snapshot.least_cap_w[at])
+            steps_w[job.row] += step_w * len(at)
+            fixed_w[job.row] += np.minimum(excess(lowest_w - job.swing.trough_w), step_w).sum()
+        site = snapshot.inventory.site
+        return next_allowed_w(site, self._allowed_w, steps_w, fixed_w, snapshot.job_period_s)
+
+    def _each_allowed_w(self, job: WatchedJob, snapshot: SiteSnapshot) -> float:
+        """The step that each of its servers may keep."""
+        allowed_w = min(self._allowed_w, ramp_limit.largest_step_w(snapshot.inventory.site))
+        return allowed_w / float(snapshot.units.size[job.row])
+
+    def _cap(self, snapshot: SiteSnapshot) -> None:
+        self.smoothed = {
+            job.number: job
+            for job in (self.watched if self._allowed_w < NEVER else ())
+            if whole_step_w(job, snapshot) > self._each_allowed_w(job, snapshot)
+            and not snapshot.units.full_speed[job.row]
+        }
+        each = [self._caps_of(job, snapshot) for job in self.smoothed.values()]
+        columns = map(np.concatenate, zip(NONE_SMOOTHED, *each, strict=True))
+        self.caps = freeze(SmoothedServers._make(columns))
+
+    def _caps_of(self, job: WatchedJob, snapshot: SiteSnapshot) -> SmoothedServers:
+        at, swing, inventory = job.servers, job.swing, snapshot.inventory
+        trough_w, top_w = (
+            np.clip(np.float32(each_w), inventory.idle_w[at] + 1, inventory.peak_w[at])
+            for each_w in (swing.trough_w, swing.trough_w + swing.step_w)
+        )
+        cap_w = np.floor(trough_w + self._over_trough_w(job, snapshot))
+        cap_w = between(cap_w, inventory.min_cap_w[at], inventory.peak_w[at])
+        found = np.full(len(at), swing.found)
+        return SmoothedServers(at, snapshot.allocations.token[at], cap_w, trough_w, top_w, found)
+
+    def _over_trough_w(self, job: WatchedJob, snapshot: SiteSnapshot) -> Floats:
+        """By server: its share of the allowance. While there are scouts, they have all of it."""
+        at, each_w = job.servers, self._each_allowed_w(job, snapshot)
+        if not job.swing.scouting:
+            return np.full(len(at), each_w, np.float32)
+        peak_w, all_w = float(snapshot.inventory.peak_w[at[0]]), each_w * len(at)
+        count = max(int(all_w / max(peak_w - job.swing.trough_w, 1.0)), 1)
+        scouts = np.flatnonzero(snapshot.controlled[at] & ~snapshot.draws.capless[at])[:count]
+        over_w = np.zeros(len(at), np.float32)
+        # With less room than this, a lone scout could not tell the trough from its meter's noise.
+        over_w[scouts] = max(all_w / count, 2 * noise_w(snapshot.ratings, peak_w, 1))
+        return over_w
+
+
+def whole_step_w(job: WatchedJob, snapshot: SiteSnapshot) -> float:
+    """Each server's step with no cap: as declared, or as seen if that is more."""
+    workload = snapshot.inventory.site.workloads[snapshot.allocations.workload[job.servers[0]]]
+    return max(2 * workload.swing * workload.busy_w, job.swing.step_w)
