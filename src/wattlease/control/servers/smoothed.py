@@ -27,7 +27,7 @@ class SmoothedServers(NamedTuple):
         """Without the servers whose instance has gone. `token` is by server, for them all."""
         if (same := token[self.servers] == self.token).all():
             return self
-        return freeze(self._make(column[same] for column in self))
+        return freeze(SmoothedServers._make(column[same] for column in self))
 
     def with_found(self, measured: Mask) -> Mask:
         """No agent sees a smoothed job uncapped, so it counts as measured once its trough is."""

@@ -136,7 +136,9 @@ class Smoother:
     def _caps_of(self, job: WatchedJob, snapshot: SiteSnapshot) -> SmoothedServers:
         at, swing, inventory = job.servers, job.swing, snapshot.inventory
         trough_w, top_w = (
-            np.clip(np.float32(each_w), inventory.idle_w[at] + 1, inventory.peak_w[at])
+            between(
+                np.full(len(at), each_w, np.float32), inventory.idle_w[at] + 1, inventory.peak_w[at]
+            )
             for each_w in (swing.trough_w, swing.trough_w + swing.step_w)
         )
         cap_w = np.floor(trough_w + self._over_trough_w(job, snapshot))
