@@ -89,6 +89,8 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     pattern: Pattern | None = None
     told: str = ""
     """For an unmodified program: what it does when it is told to save."""
+    unsliceable: bool = False
+    """Its job allows slices, and it was started with none, so its runner refuses to pause it."""
 
 
 class Ending(Struct, frozen=True):

@@ -55,6 +55,7 @@ def launch_of(
         steps=spec.pause == "step" and step_s > 0,
         pattern=pattern,
         told=told if told in at.ANSWERS else "saves",
+        unsliceable=spec.pause == "slice" and pattern is None,
     )
 
 
@@ -64,7 +65,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     words[at.TOKEN][column] = launch.token
     words[at.JOB][column] = launch.job
     words[at.RANK][column] = launch.rank
-    words[at.PAUSABLE][column] = launch.pausable
+    words[at.PAUSABLE][column] = launch.pausable and not launch.unsliceable
     words[at.STEPS][column] = launch.steps
     words[at.SHARD_BYTES][column] = size
     words[at.ANSWER][column], words[at.REHEARSAL][column] = at.ANSWERS.index(launch.told), 0

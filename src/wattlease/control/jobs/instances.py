@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.copies.manager import CopyManager
@@ -22,6 +23,7 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
+from wattlease.control.servers.traits import has_slices
 from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
@@ -31,6 +33,9 @@ from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
 ASK_AGAIN_S = 0.5
+LARGE_PART, OTHER_PARTS_S = 128, 3.0
+"""Another scheduler's job of this many servers may be one part of a larger job. It is adopted only
+once the rest have had this long to be registered, since the whole decides whether it has slices."""
 CANCEL_GRACE_S = 10.0
 """From SIGTERM to SIGKILL, as `docker stop` allows."""
 
@@ -246,14 +251,21 @@ class InstanceReconciler:
             if self.server_table.readings["heard"][server] > self._absent_since[server]:
                 self._break(job, f"{site.servers[server].name} came back without it")
             return None
+        if job.spec.external and job.spec.servers >= LARGE_PART:
+            self._absent_since[server] = min(self._absent_since[server], now)
+            if now < self._absent_since[server] + OTHER_PARTS_S:
+                return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
         # A leader of an earlier release would count on the shorter slices.
         late_s = LATE_THAW_S * (self.allocations.ledger.state.format >= LATE_THAW_FROM_FORMAT)
         pattern = pattern_of(job.spec, job.phase_s, site.ratings, late_s)
+        start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
+        if pattern and not has_slices(self.allocations.parts_of(job.spec), site):
+            start = replace(start, pattern=None, sliceable=False)
         if (saved := job.checkpoint) is None:
-            return Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
+            return start
         if not self.copy_manager.fenced(job, now):
             return None
-        restore = saved.number, saved.shards[rank], saved.progress_s
-        return Start(*place, *restore, pattern, rehearsal=job.rehearsal, secret=job.secret)
+        shard = saved.shards[rank]
+        return replace(start, number=saved.number, shard=shard, progress_s=saved.progress_s)

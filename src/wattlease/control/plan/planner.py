@@ -20,6 +20,7 @@ from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import level_under_cap_w
+from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -65,6 +66,15 @@ class Plan:
     def unlimited(cls, view: SiteSnapshot) -> "Plan":
         nowhere, zeros = np.zeros(view.inventory.count, bool), np.zeros(view.units.count)
         return cls(view.most_cap_w, ~nowhere, nowhere, zeros > 0, zeros + 1, zeros, True)
+
+
+def _runs_on(view: SiteSnapshot) -> Mask:
+    """The servers that no lapse slows: their caps are stuck, and their jobs too large to slice."""
+    stuck = view.silent & view.has_job & (view.flags & STUCK != 0)
+    at, inventory = np.flatnonzero(stuck), view.inventory
+    step_w = view.units.size[view.units.row[at]] * (inventory.min_cap_w[at] - inventory.idle_w[at])
+    stuck[at] = step_w > ramp_limit.largest_step_w(inventory.site)
+    return stuck
 
 
 class Planner:
@@ -165,7 +175,7 @@ class Planner:
         """A silent server will cap itself and slow its unit, so the rest may as well match it."""
         view, units, parts = self._view, self._units, self._units.parts
         soon = self._at + 2 * view.inventory.site.timing.renew_s
-        lapsing = parts.tally(view.silent & (view.lapse_at < soon)) > 0
+        lapsing = parts.tally(view.silent & (view.lapse_at < soon) & ~_runs_on(view)) > 0
         share = select(lapsing, self._share_at(view.inventory.safe_cap_w[parts.heads]), 1.0)
         if parts is units:
             return share

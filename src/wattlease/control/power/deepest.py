@@ -50,7 +50,8 @@ class DeepestTerms(ServerTerms):
         self._least_cap_w = select(load.full_speed, inventory.peak_w, inventory.min_cap_w)
         outset = Outset.unheld(draws, load.busy, inventory.peak_w, self._least_cap_w, load.pause_s)
         self._descent = Descent(inventory, outset, left_s, orders.reach_s)
-        steps_w = load.units.sum((draws.high_w - draws.low_w) * load.busy)
+        high_w = np.minimum(draws.high_w, view.most_cap_w)
+        steps_w = load.units.sum((high_w - draws.low_w) * load.busy)
         self.slices_room_w = min(view.slices_room_w, view.room_beside_w(steps_w))
         self._paused, self.pulses = self._choose_pauses()
         self.sliced = self._paused & self._inside & draws.sliced

@@ -81,7 +81,7 @@ def waits_for_slices_to_end(
     widest_w = ramp_limit.largest_step_w(site) - ramp_limit.most_ripple_w(site)
     waits: Mask = running & (raises.cap_w > draws.low_w[at])
     if waits.any():
-        waits &= units.sum(draws.high_w - draws.low_w)[row] > widest_w
+        waits &= units.sum(snapshot.free_high_w - draws.low_w)[row] > widest_w
     if (first[at] & draws.sliced[at] & ~running).any():
         waits |= running  # Other slices may have to end before that job's can.
     if (wakes := ~(running | draws.sliced[at] | first[at])).any():

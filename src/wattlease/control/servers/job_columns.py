@@ -72,6 +72,10 @@ class JobColumns:
         self.departing: dict[int, JobRecord] = {}
         self.servers_of: dict[int, list[int]] = {}
 
+    def parts_of(self, spec: JobSpec) -> list[JobSpec]:
+        """All the placed parts of this part's job. Most jobs have only the one."""
+        return list(self._parts.get(spec.external or "", {}).values()) or [spec]
+
 
 class FrozenAllocations(JobColumns, TraitColumns):
     """The columns at one moment, with the load that belongs to no job of the ledger's.

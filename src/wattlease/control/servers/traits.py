@@ -1,6 +1,6 @@
 """What a job's description lets the leader do to it, and how soon."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -79,6 +79,16 @@ def can_pause_together(parts: Sequence[JobSpec], site: Site) -> bool:
     sliced = any(part.pause == "slice" for part in parts)
     most_w = ramp_limit.largest_pulse_w(site) if sliced else ramp_limit.largest_step_w(site)
     return sum(_least_step_w(part, site) for part in parts) <= most_w
+
+
+def has_slices(parts: Iterable[JobSpec], site: Site) -> bool:
+    """Whether the servers of a job that allows slices are ever to slice it.
+
+    A server that has no lease and cannot cap slices its job by itself, which stalls all its ranks.
+    That must not happen to a job whose return from a stall would break the ramp limit.
+    """
+    whole = (part for part in parts if not part.tenants)  # A shared server has other jobs too.
+    return sum(_least_step_w(part, site) for part in whole) <= ramp_limit.largest_step_w(site)
 
 
 def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:

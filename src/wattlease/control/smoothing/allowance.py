@@ -4,8 +4,10 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.plan.raises import MISJUDGED
 from wattlease.control.ramp.book import LEAST
 from wattlease.control.ramp.claims import Swings
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 
 LEAST_ALLOWED = 0.02
@@ -21,27 +23,36 @@ def least_allowed_w(site: Site) -> float:
     return LEAST_ALLOWED * ramp_limit.largest_step_w(site)
 
 
-def next_allowed_w(
-    site: Site, was_w: float, steps_w: Floats, fixed_w: Floats, period_s: Floats
-) -> float:
+def _room_for_swings_w(view: SiteSnapshot) -> float:
+    """Swings must leave the ramp its least pace, and room to measure any job that can be sliced.
+
+    Such a job is stopped once at its full draw, and offers nothing beyond its cap until then.
+    """
+    site, units, draws = view.inventory.site, view.units, view.draws
+    steps_w = units.sum(draws.high_w - draws.rest_w)[units.pausable & (units.duty > 0)]
+    probe_w = float(steps_w[steps_w < ramp_limit.most_ripple_w(site)].max(initial=0)) * MISJUDGED
+    return ramp_limit.step_beside_w(site, max(LEAST * ramp_limit.largest_step_w(site), probe_w))
+
+
+def next_allowed_w(view: SiteSnapshot, was_w: float, steps_w: Floats, fixed_w: Floats) -> float:
     """The largest step that any one job may keep. It is infinite if no job needs smoothing.
 
-    The arrays are by job: its whole step, the part of that which no cap takes, and its period.
-    The swings must leave the ramp's book the least pace at which it brings jobs back.
+    The arrays are by job: its whole step, and the part of that which no cap takes.
     """
-    room_w = ramp_limit.step_beside_w(site, LEAST * ramp_limit.largest_step_w(site))
+    site, period_s, room_w = view.inventory.site, view.job_period_s, _room_for_swings_w(view)
     low_w, high_w = least_allowed_w(site), room_w
     wide = steps_w > low_w
     rest = Swings.of(steps_w[~wide], period_s[~wide])
     steps_w, fixed_w, period_s = steps_w[wide], fixed_w[wide], period_s[wide]
 
-    def fits(allowed_w: float, share: float = 1.0) -> bool:
+    def fits(allowed_w: float, most_w: float = room_w) -> bool:
         own = Swings.of(np.minimum(steps_w, fixed_w + allowed_w), period_s)
         widest_w = np.maximum(own.widest_w, rest.widest_w)
         both = Swings(own.total_w + rest.total_w, widest_w, own.variance + rest.variance)
-        return bool(both.wildest_w <= share * room_w)
+        return bool(both.wildest_w <= most_w)
 
-    if fits(NEVER, 1.0 if was_w == NEVER else SLACK):
+    bearable_w = ramp_limit.step_beside_w(site, LEAST * ramp_limit.largest_step_w(site))
+    if fits(NEVER, bearable_w * (1.0 if was_w == NEVER else SLACK)):
         return NEVER
     if not fits(low_w):  # No cap can keep the limit, so none is made deeper for those jobs' sake.
         fixed_w = np.zeros_like(fixed_w)

@@ -17,6 +17,7 @@ from wattlease.control.smoothing.gang_meter import GangMeter, noise_w
 from wattlease.control.smoothing.troughs import JobSwing
 from wattlease.control.units import Units
 from wattlease.ledger.memory import SeenSwing
+from wattlease.model.leases import STUCK
 from wattlease.model.timing import LeaseTime
 
 READ_EVERY_S = 0.15
@@ -106,16 +107,15 @@ class Smoother:
         return JobSwing(period_s, float(guess_w), None, snapshot.now)
 
     def _allowance_w(self, snapshot: SiteSnapshot) -> float:
-        units, draws = snapshot.units, snapshot.draws
+        units = snapshot.units
         steps_w, fixed_w = units.sum(snapshot.step_w), np.zeros(units.count)
         steps_w[[job.row for job in self.watched]] = 0
         for job in self.watched:
             at, step_w = job.servers, whole_step_w(job, snapshot)
-            lowest_w = np.where(draws.capless[at], NEVER, snapshot.least_cap_w[at])
+            lowest_w = np.where(snapshot.flags[at] & STUCK, NEVER, snapshot.least_cap_w[at])
             steps_w[job.row] += step_w * len(at)
             fixed_w[job.row] += np.minimum(excess(lowest_w - job.swing.trough_w), step_w).sum()
-        site = snapshot.inventory.site
-        return next_allowed_w(site, self._allowed_w, steps_w, fixed_w, snapshot.job_period_s)
+        return next_allowed_w(snapshot, self._allowed_w, steps_w, fixed_w)
 
     def _each_allowed_w(self, job: WatchedJob, snapshot: SiteSnapshot) -> float:
         """The step that each of its servers may keep."""
