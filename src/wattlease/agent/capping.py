@@ -28,10 +28,12 @@ class Capper:
         "_failed_w",
         "_failures",
         "_least_first_w",
+        "_mended_at_w",
         "_move_by",
         "_power",
         "_reading_w",
         "_reassert_at",
+        "_relapsed",
         "_tolerance",
         "_unanswered",
         "_unconfirmed",
@@ -55,6 +57,10 @@ class Capper:
         self._failed_at = -inf
         self._failed_w = 0.0
         """The reading then. A cap at about that draw looks the same whether it works or not."""
+        self._mended_at_w = 0.0
+        """The present cap, if it has failed and then seemed to work."""
+        self._relapsed = False
+        """It failed again after that. A job's trough can lie at the cap, and so look like it."""
         self._reading_w = 0.0
         self._move_by = inf
         """A meter that still gives `_reading_w` at this time is frozen."""
@@ -96,7 +102,7 @@ class Capper:
         pinned = abs(self.draw_w - self.cap_w) < self._tolerance * self.cap_w
         if pinned and cap_w > SURE_RAISE * self.cap_w:
             self.expect_a_move(now)
-        self.cap_w = cap_w
+        self.cap_w, self._mended_at_w = cap_w, 0.0
         self.unproven = True
         self._command()
         if rising:
@@ -137,8 +143,10 @@ class Capper:
             self._unconfirmed = 0
             # A stuck server under its cap may only be idle. One pinned to it has been mended.
             mended = pinned and self.cap_w * (1 + self._tolerance) < self._failed_w
-            if mended or (not self.stuck and now > self._failed_at + CALM_S):
-                self._failures = 0
+            calm = now > self._failed_at + CALM_S
+            if (mended and (calm or not self._relapsed)) or (calm and not self.stuck):
+                self._mended_at_w = self.cap_w if self._failures else self._mended_at_w * (not calm)
+                self._failures, self._relapsed = 0, False
         if now >= self._reassert_at:
             self._reassert_at = now + REASSERT_S
             self._command()
@@ -170,6 +178,7 @@ class Capper:
             self._unconfirmed += 1
         else:
             self._failures, self._failed_at, self._failed_w = self._failures + 1, now, self.draw_w
+            self._relapsed |= self._mended_at_w == self.cap_w
         self.over |= self.uncappable or not self.unmetered
         self.unproven = True
         self.settled_at = self._reassert_at = now + self._check_s

@@ -19,6 +19,11 @@ def level_under_cap_w(low_w: _Floats, high_w: _Floats, cap_w: _Floats) -> _Float
     return (np.minimum(low_w, cap_w) + np.minimum(high_w, cap_w)) / 2
 
 
+def cap_for_level_w(low_w: _Floats, level_w: _Floats) -> _Floats:
+    """The cap that gives this mean. Above the bottom of a swing, it bites for half of the time."""
+    return level_w + np.maximum(level_w - low_w, 0)
+
+
 def cap_left(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
     """The share of a cap's drop that is still to come, this long after the cap was set."""
     return _left(elapsed_s / max(ratings.cap_settle_s, 1e-3))

@@ -19,7 +19,7 @@ from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.draws import level_under_cap_w
+from wattlease.model.draws import cap_for_level_w, level_under_cap_w
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
@@ -321,9 +321,7 @@ class Planner:
     def _caps_w(self, share: Floats, paused: Mask) -> Floats:
         """The caps that hold parts to these shares of their power."""
         inventory, heads = self._view.inventory, self._units.parts.heads
-        level_w = self._idle_w + share * self._span_w
-        # Above the bottom of a swing, a cap bites for only half of the time.
-        cap_w = level_w + excess(level_w - self._low_w)
+        cap_w = cap_for_level_w(self._low_w, self._idle_w + share * self._span_w)
         # Under a limit a unit that gives nothing is capped at its usual peak, lest it want more.
         gives = share < self._free - SAME_SHARE * (self._free < 1)
         cap_w = np.ceil(select(gives, cap_w, self._high_w)) * ~paused

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.bound import FaultBudget, bound
@@ -15,12 +16,21 @@ from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
 from wattlease.control.remembered import remembered
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.draws import cap_for_level_w
 from wattlease.model.timing import LeaseTime
 
 LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
 """An excess that is already due is cut within this, however slow pauses are."""
 ROUNDS = 20
+LARGE_UNIT = 65
+"""Of servers. Smaller units go all the way to the plan in one order."""
+
+
+def _is_taken_in_part(snapshot: SiteSnapshot, plan: Plan, row: int, spare_w: float) -> bool:
+    """Whether a unit is so large that the ramp would need seconds to hand its `spare_w` on."""
+    large = snapshot.units.size[row] >= LARGE_UNIT and not plan.paused[row]
+    return bool(large) and spare_w > ramp_limit.tolerated_ripple_w(snapshot.inventory.site)
 
 
 class Shed:
@@ -64,8 +74,20 @@ class Shed:
         above = np.flatnonzero(share > 0)
         above = above[np.argsort(-share[above], kind="stable")]
         jobs = np.zeros(units.count, bool)
-        jobs[above[: enough(saved_w[above], needed_w)]] = True
+        jobs[taken := above[: enough(saved_w[above], needed_w)]] = True
+        spare_w = float(saved_w[taken].sum()) - needed_w
+        if len(taken) and _is_taken_in_part(snapshot, plan, last := int(taken[-1]), spare_w):
+            jobs[last] = False
+            self._take_part(plan, last, 1 - spare_w / float(saved_w[last]))
         self.take(plan, jobs)
+
+    def _take_part(self, plan: Plan, row: int, share: float) -> None:
+        """Move one unit this share of its way to the plan, by its caps."""
+        at = np.flatnonzero(self._snapshot.units.row == row)
+        draws, cap_w = self._snapshot.draws[at], self.cap_w[at]
+        from_w, to_w = draws.running_w(cap_w), draws.running_w(plan.cap_w[at])
+        part_w = cap_for_level_w(draws.low_w, from_w - share * excess(from_w - to_w))
+        self.cap_w[at] = np.minimum(cap_w, np.maximum(np.floor(part_w), plan.cap_w[at]))
 
     def caps_can_land(self, levels: Levels) -> bool:
         site = self._snapshot.inventory.site
