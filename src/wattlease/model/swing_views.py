@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+SMOOTHED = "to keep its swing within the ramp limit"
+"""Why a job is capped, if smoothing is the only cause."""
+
 
 class SwingView(Struct):
     """A job that is smoothed, or whose own swing breaks the ramp limit."""

@@ -15,6 +15,8 @@ from wattlease.model.timing import LeaseTime
 
 AT_THE_CAP = 0.95
 """Hardware may hold a job a little under its cap. Below this share of it, no cap is at work."""
+EXTREME = 0.2
+"""Noise nearly always takes the lowest of some readings this share of its whole range too low."""
 LOST_S = 45.0
 """A trough that has been out of sight for this long has moved up, and scouts look for it again."""
 STOOD_S = 10.0
@@ -60,10 +62,10 @@ class SwingStretch:
     def range_w(self) -> float:
         return self.top_w - self.low_w
 
-    @property
-    def trough_w(self) -> float:
+    def trough_w(self, noise_w: float) -> float:
         """Meters may read high, so the trough is also at least the range under the cap."""
-        return min(self.low_w, self.cap_w - self.range_w)
+        outlier_w = EXTREME * noise_w
+        return min(self.low_w + outlier_w, self.cap_w - self.range_w + 2 * outlier_w)
 
 
 class JobSwing:
@@ -90,7 +92,7 @@ class JobSwing:
         too_wide = stretch.range_w > allowed_w + reading.noise_w
         # A draw that only sinks towards a new cap, as it does while fans slow down, is no swing.
         if too_wide and stretch.low_w < stretch.cap_w - allowed_w:
-            self.trough_w = min(self.trough_w, stretch.trough_w)
+            self.trough_w = min(self.trough_w, stretch.trough_w(reading.noise_w))
         stood = too_wide and now > stretch.low_at + STOOD_S
         if now >= stretch.since + self._period_s or (self.scouting and stood):
             self._conclude(stretch, reading, allowed_w, now)
@@ -114,10 +116,10 @@ class JobSwing:
         held = stretch.top_w >= AT_THE_CAP * stretch.cap_w and not reading.uncapped
         swung = stretch.range_w > reading.noise_w
         if not held or (swung and self.scouting and self._is_clear(stretch, allowed_w)):
-            self._settle(stretch.trough_w, max(allowed_w / 2, reading.noise_w))
+            self._settle(stretch.trough_w(reading.noise_w), max(allowed_w / 2, reading.noise_w))
             self.step_w *= held or now < self._swung_at + MEMORY_S
         elif stretch.cap_w >= self.trough_w:  # Otherwise a lower cap, such as an event's, hides it.
-            if self.scouting or stretch.range_w < allowed_w / 2:
+            if self.scouting or not swung or stretch.range_w < allowed_w / 2:
                 self.trough_w = max(self.trough_w, stretch.cap_w - stretch.range_w)
             in_sight = swung and self._is_clear(stretch, allowed_w)
             self._unseen_s = 0.0 if in_sight else self._unseen_s + now - stretch.since

@@ -51,7 +51,7 @@ class EnvelopeOracle:
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
         self._rated = is_rated(scenario)
-        self._misdeclared = any(each.true_busy_w for each in scenario.workloads)
+        self._misdeclared = any(x.true_busy_w or x.true_swing for x in scenario.workloads)
         self._draws_w = np.zeros((2 * KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros(self._draws_w.shape, bool)
         self._wanted_w = np.zeros((NEWS_STEPS, scenario.servers))

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from wattlease.model.swing_views import SMOOTHED
 from wattlease.model.views import JobView
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
@@ -77,6 +78,6 @@ def _job_ailments(cluster: SimCluster, jobs: list[JobView]) -> Iterator[str]:
                 for rank in own
             ):
                 yield f"{job.id} is said to run, and does not: {job.why}"
-            elif job.action == "capped":
+            elif job.action == "capped" and job.why != SMOOTHED:
                 yield f"{job.id} is still capped: {job.why}"
     yield from (f"{name} runs a rank of no running job" for name, rank in ranks.items() if rank)
