@@ -8,6 +8,7 @@ Logged, and so read from the ledger:
   `Memory`, in this file   the events that jobs have left or servers slept for; what was parked or
                            switched off for each; the servers that failed to power off
   `Arrivals`               the starts that another scheduler was granted
+  `Quotes`                 the load from which each offer that still stands has counted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
@@ -39,7 +40,7 @@ At its worst:
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `Governor`               prices, and the credit or debt of a window's mean so far
-  `Events`, `Quotes`       unanswered requests, which clients send again; the load behind an offer
+  `Events`                 unanswered requests, which clients send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,
@@ -82,6 +83,8 @@ class Memory:
         self.inherited_starts: tuple[GrantedStart, ...] = tuple(
             x for x in logged.starts if x.request.workload in inventory.workload_index
         )
+        halls = None, *inventory.site.halls
+        self.inherited_offers = tuple(x for x in logged.offers if x.hall in halls)
 
     @property
     def is_logged(self) -> bool:

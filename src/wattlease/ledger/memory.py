@@ -9,6 +9,8 @@ from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 MEMORY_FROM_FORMAT = 5
 GRANTED_S = GRANT_LIFE_S + 2.0
 """A start that another scheduler was granted is in its reports by then."""
+OFFERS_KEPT_S = 10.0
+"""An offer stands for 2 s, and a failover can hold up the request that takes it."""
 POSTPONED_S = 1.0
 """An event whose deadline moves later by more than this needs nothing done for it yet."""
 COOLING_S = 180.0
@@ -33,6 +35,12 @@ class Preparations(Struct):
 
 class GrantedStart(Struct, frozen=True):
     request: ReserveStart
+    at: datetime
+
+
+class QuotedOffer(Struct, frozen=True):
+    hall: str | None
+    ended_w: float
     at: datetime
 
 
@@ -65,6 +73,8 @@ class LoggedMemory(Struct):
     """The events for which jobs have left or servers have been switched off."""
     starts: list[GrantedStart] = []
     """Those that another scheduler has lately been granted."""
+    offers: list[QuotedOffer] = []
+    """The loads from which offers have lately counted."""
     failed_off: dict[str, FailedShutdown] = {}
     """The servers that did not power off when they were told to."""
     stray_step_w: float = 0.0
@@ -81,6 +91,10 @@ class LoggedMemory(Struct):
     def grant(self, request: ReserveStart, at: datetime) -> None:
         live = (each for each in self.starts if at < each.at + timedelta(seconds=GRANTED_S))
         self.starts = [*live, GrantedStart(request, at)]
+
+    def note_offer(self, hall: str | None, ended_w: float, at: datetime) -> None:
+        live = (each for each in self.offers if at < each.at + timedelta(seconds=OFFERS_KEPT_S))
+        self.offers = [*live, QuotedOffer(hall, ended_w, at)]
 
     def note_shutdowns(self, failed: dict[str, FailedShutdown | None]) -> None:
         self.failed_off = {name: x for name, x in (self.failed_off | failed).items() if x}

@@ -40,6 +40,46 @@ def test_asking_again_and_again_does_not_keep_an_old_offer_standing():
     assert live.event("e", 10, drop_mw=offer_mw).result == "refused"
 
 
+QUOTES_MW = {
+    "refusal": lambda live: live.event("?", 10, drop_mw=99).feasible_mw,
+    "standing": lambda live: live.ask(api.GetOffer()).firm[2].firm_mw,
+    "preview": lambda live: (
+        live.ask(api.PreviewEvent(api.EventRequest("?", 10, 30, drop_mw=99))).feasible_mw
+    ),
+}
+
+
+def offer_taken_from_the_next_leader(source, after_s):
+    """Jobs end in an event, just after the offer, and then the leader dies."""
+    live = LiveSite()
+    assert live.event("first", 2, hold_s=60, drop_mw=0.002).result == "accepted"
+    live.wait(15)
+    offer_mw = QUOTES_MW[source](live)
+    live.end_jobs(2)
+    live.cluster.leader().kill()
+    live.wait(after_s)
+    return live, live.event("e", 10, hold_s=5, drop_mw=offer_mw)
+
+
+@pytest.mark.parametrize("source", QUOTES_MW)
+def test_an_offer_stands_though_jobs_end_in_an_event_and_the_leader_dies(source):
+    live, event = offer_taken_from_the_next_leader(source, after_s=1.5)
+    live.assert_kept(event)
+
+
+def test_a_new_leader_counts_from_no_offer_that_has_expired():
+    assert offer_taken_from_the_next_leader("refusal", after_s=5)[1].result == "refused"
+
+
+def test_offers_are_logged_only_near_an_event_and_a_flood_of_them_only_once():
+    live = LiveSite(8)
+    live.ask(api.GetOffer())
+    assert not live.leader.ledger.state.memory.offers
+    assert live.event("first", 2, drop_mw=0.002).result == "accepted"
+    assert all(offer.firm for offer in live.ask_together([api.GetOffer()] * 30))
+    assert len(live.leader.ledger.state.memory.offers) == 1
+
+
 def offer_taken_as_caps_fail(mended_after_s):
     """An earlier event has just capped every server, and a quarter have not obeyed."""
     live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))

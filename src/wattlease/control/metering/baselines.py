@@ -55,13 +55,18 @@ class Baselines:
 
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""
-        spans = self.history.free[scope]
-        if not (periods := spans.periods(at_s)) or (mean := spans.mean(at_s)) is None:
-            return 0.0
-        held_since = not self.history.is_free[scope] and spans.last_s < at_s
-        if not held_since and periods[0].since.timestamp() > at_s - FRESH_S:
+        mean = self.history.free[scope].mean(at_s)
+        if mean is None or not self.predates_a_hold(scope, at_s):
             return 0.0
         return self._fall_w(snapshot, scope, mean)
+
+    def predates_a_hold(self, scope: int, at_s: float) -> bool:
+        """Whether the scope has been held down since the first second of its baseline."""
+        spans = self.history.free[scope]
+        if not (periods := spans.periods(at_s)):
+            return False
+        held_since = not self.history.is_free[scope] and spans.last_s < at_s
+        return held_since or periods[0].since.timestamp() <= at_s - FRESH_S
 
     def load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         """Its baseline, less the load that has gone since, however lately."""
