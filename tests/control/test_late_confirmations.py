@@ -88,3 +88,19 @@ def test_the_leader_takes_no_whole_look_for_answers_that_cannot_yet_be_enough():
         looks.add(live.leader.latest.now)
     assert events["e"].target_w is not None
     assert len(looks) <= 16
+
+
+def test_an_offer_is_confirmed_with_the_ripple_that_slices_will_have_at_its_deadline():
+    """Slices are taller until their caps have settled, which is long before a 10 s deadline."""
+    jobs = (
+        JobGroup("work", 1, nodes=4, pause="default"),
+        JobGroup("work", 5, pause="default"),
+        JobGroup("work", 2, pausable=False),
+    )
+    live = LiveSite(11, jobs=jobs)
+    live.wait(12)
+    asked_s = live.world.t_s
+    event = live.take_offer("e", 10, hold_s=5)
+    assert live.world.t_s - asked_s < 0.2
+    live.wait(10)
+    assert_truly_kept(live, event)

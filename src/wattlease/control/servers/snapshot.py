@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.draws import Draws
@@ -20,6 +20,7 @@ from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.units import Units
+from wattlease.model.draws import cap_left
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
@@ -208,6 +209,19 @@ class SiteSnapshot:
             self._ripples_w[scope] = float(ripple_w.max())
         return self._ripples_w[scope]
 
+    def ripple_from_w(self, at: LeaseTime, scope: int) -> float:
+        """The same from `at` on. It may be highest as the caps are then, or once they settle."""
+        paused = ~np.where(self.silent, self.top_run, self.run)
+        if not (self.draws.sliced & paused).any():
+            return self.ripple_w(scope)
+        lasting_w = np.where(self.silent, self.top_cap_w, self.cap_w)
+        capped_at = np.where(lasting_w < self.top_cap_w, self.now, self.changed_at)
+        left = cap_left(self.ratings, (at - capped_at).astype(np.float32))
+        to_come_w = excess(self.draws.high_w - lasting_w) * left * paused
+        caps_w = (lasting_w, lasting_w + to_come_w) if to_come_w.any() else (lasting_w,)
+        ripples_w = [self._ripple_of_w(paused, scope, cap_w) for cap_w in caps_w]
+        return float((np.max(ripples_w, axis=0) + self.former_slices_w(scope)).max())
+
     def former_slices_w(self, scope: int) -> Floats | float:
         """By slot: what jobs that have just been shifted may add, in their former slices."""
         shifts, heads = self.envelope.server_table.shifts, self.units.heads
@@ -230,10 +244,11 @@ class SiteSnapshot:
         """By slot: a scope's ripple under these orders, which silent servers do not get."""
         return self._ripple_of_w(~np.where(self.silent, self.top_run, run), scope)
 
-    def _ripple_of_w(self, paused: Mask, scope: int) -> Floats:
+    def _ripple_of_w(self, paused: Mask, scope: int, cap_w: Floats | None = None) -> Floats:
+        cap_w = self._pulse_cap_w if cap_w is None else cap_w
         if self.units.cross(scope):  # Such a unit may be sliced on one side and not on the other.
             paused = paused & self.inventory.within(scope)
-        pulses = self.draws.pulses(self.units, self._pulse_cap_w, paused)
+        pulses = self.draws.pulses(self.units, cap_w, paused)
         return pulses.ripple_w(self.units.within(scope))
 
     @derived

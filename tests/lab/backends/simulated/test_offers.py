@@ -5,7 +5,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from tests.known.marks import known
 from wattlease.model.views import OFFER_DEADLINES_S
 from wattlease_lab.backends.simulated.draw import draw_calm, finish, whole_budget
 from wattlease_lab.backends.simulated.plan import EventOptions
@@ -69,8 +68,6 @@ def cases():
     for seed, (state, case) in enumerate((s, c) for s in STATES for c in CASES):
         quick = seed % 11 == 0 and case[1] != max(OFFER_DEADLINES_S)
         marks = [] if quick else [pytest.mark.full]
-        if seed == 47:
-            marks.append(known("a hall's offer is refused as a job arrives"))
         yield pytest.param(seed, state, *case, marks=marks)
 
 
