@@ -40,7 +40,7 @@ At its worst:
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `Governor`               prices, and the credit or debt of a window's mean so far
-  `Events`                 unanswered requests, which clients send again
+  `Events`, `Confirmer.*`  unanswered requests, which clients send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,

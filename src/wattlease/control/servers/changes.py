@@ -173,9 +173,13 @@ class Changes:
         only if the change before it was over by then.
         """
         if len(new := np.flatnonzero(self.at != before_at)):
-            settle_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
-            steady_at = before_at[new] + settle_s + draws.stop.lag_s[new]
+            steady_at = self.steady_at(before_at, draws, new)
             self.head_start_s[new] = (self.at[new] - np.maximum(obeyed_at[new], steady_at)).clip(0)
+
+    def steady_at(self, changed_at: Floats, draws: Draws, servers: Ints) -> Floats:
+        """When a change that these servers made at those times has run its course."""
+        settle_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
+        return changed_at[servers] + settle_s + draws.stop.lag_s[servers]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""

@@ -8,6 +8,7 @@ from wattlease.control.arrays import Floats
 from wattlease.control.frozen import alias, freeze
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.estimator import Estimator, Knowledge, Measurements, Sightings
+from wattlease.control.servers.foresight import LastLook
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.occupancy import SchedulerReport
 from wattlease.control.servers.profiles import Profiles
@@ -86,6 +87,12 @@ class Observer:
         table = alias(sightings.server_table)
         table.readings = table.readings.with_no_rank(freed)
         return sightings._replace(server_table=table)
+
+    def last_look(self) -> LastLook:
+        if self._inputs is None or self.latest is None:
+            raise RuntimeError("the leader has not yet observed the site")
+        live = self._allocations, self._server_table, self._grants
+        return LastLook(self.latest, self._known, self._inputs[1], self._estimator_type, live)
 
     def take_overcount_j(self) -> Floats:
         """By hall: energy in earlier views that later news shows was not drawn."""

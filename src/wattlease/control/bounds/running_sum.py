@@ -1,0 +1,145 @@
+"""The bound under the acknowledged orders, kept up to date as answers come, with no further look.
+
+A bound is made of terms that add up, one for each server. Two sets of them are worked out while
+the orders are on their way: those of the last view, and those of that view once every order has
+been obeyed. Each new report then only chooses which term its server has:
+
+| its newest report                                     | its term             |
+| ----------------------------------------------------- | -------------------- |
+| is in the state that the view has                     | that of the view     |
+| acknowledges its order, and shows it obeyed in time   | the one once obeyed  |
+| shows anything else, or the server was sent a raise   | its peak             |
+
+Anything else may be a start, a lapse, a restart, a save or a failed cap.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.bounds.acknowledged import ACKNOWLEDGED
+from wattlease.control.bounds.allowances import chance_cover_w
+from wattlease.control.servers.foresight import LastLook
+from wattlease.control.servers.occupancy import WARM_SHARE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model import leases
+from wattlease.model.leases import Phase
+from wattlease.model.timing import LeaseTime
+
+TROUBLE = leases.OVER_CAP | leases.STUCK | leases.BLIND | leases.CLOCK_DOUBT
+_LEVEL, _PLAIN, _VARIANCE, _HOPED = range(4)
+"""The rows of a set of terms. The second and third make the cover for failed caps."""
+
+
+class RunningSum:
+    """For one scope at one time. Meters' errors and jobs' wants stay as the last look had them."""
+
+    def __init__(self, last: LastLook, scope: int, at: LeaseTime, obeyed_by: LeaseTime) -> None:
+        view = self._view = last.view
+        self.last, self.scope, self.at, self._obeyed_by = last, scope, at, obeyed_by
+        self._owing = last.owing()
+        self.obeyed = last.once_obeyed(self._owing, obeyed_by)
+        """The view that the orders lead to."""
+        self._inside = np.broadcast_to(view.inventory.within(scope), view.inventory.count)
+        self._before, self._after = _terms(view, at), _terms(self.obeyed, at)
+        self._terms = self._before * self._inside
+        self._totals = self._terms.sum(axis=1, dtype=float)
+        self._offset_w = max(view.offset_w(scope), self.obeyed.offset_w(scope))
+        then = view.envelope.server_table
+        self._heard, self._on_at = then.readings["heard"].copy(), then.switches.on_at.copy()
+        self._recount(np.flatnonzero((last.table.rise_cap_w > then.rise_cap_w) & self._inside))
+
+    @property
+    def mean_w(self) -> float:
+        """No less than `confirmed(view, at)[scope].mean_w` would be, for a view made now."""
+        return self.servers_w + self._offset_w
+
+    @property
+    def servers_w(self) -> float:
+        """The same, without what meters show beyond the servers' levels."""
+        totals = self._totals
+        cover_w = chance_cover_w(totals[_PLAIN], max(totals[_VARIANCE], 0.0))
+        return float(totals[_LEVEL] + cover_w)
+
+    @property
+    def hoped_w(self) -> float:
+        """About the least that such a view could show. It tells only whether a look is worth it."""
+        return float(self._totals[_HOPED]) + self._offset_w
+
+    def take_news(self) -> bool:
+        """Count the reports that have come since the last call. True if they lowered the sum."""
+        table, hoped_w = self.last.table, self.hoped_w
+        heard, on_at = table.readings["heard"], table.switches.on_at
+        servers = np.flatnonzero(((heard != self._heard) | (on_at != self._on_at)) & self._inside)
+        self._heard[servers], self._on_at[servers] = heard[servers], on_at[servers]
+        self._recount(servers)
+        return self.hoped_w < hoped_w
+
+    def _recount(self, servers: Ints) -> None:
+        if not len(servers):
+            return
+        view, table = self._view, self.last.table
+        report = table.readings.of(servers)
+        usual = self._is_usual(servers, report)
+        early_s = self._obeyed_by - self._counts_from(servers, report["heard"])
+        obeyed = usual & self._owing[servers] & table.acknowledged(servers) & (early_s >= 0)
+        obeyed &= _is_as_in(self.obeyed, servers, report, or_stopped=True)
+        unchanged = usual & _is_as_in(view, servers, report, or_stopped=False)
+        terms = np.zeros((len(self._terms), len(servers)), self._terms.dtype)
+        terms[_LEVEL] = np.maximum(view.inventory.peak_w[servers], self._before[_LEVEL, servers])
+        terms[_HOPED] = view.inventory.idle_w[servers]
+        after = self._after.take(servers, axis=1)
+        after[_HOPED] = self._hoped_w(servers, after[_LEVEL], early_s)
+        terms = np.where(unchanged, self._before.take(servers, axis=1), terms)
+        terms = np.where(obeyed, after, terms)
+        self._totals -= self._terms.take(servers, axis=1).sum(axis=1, dtype=float)
+        self._totals += terms.sum(axis=1, dtype=float)
+        self._terms[:, servers] = terms
+
+    def _is_usual(self, servers: Ints, report: dict[str, Any]) -> Mask:
+        """Nothing has happened there but, perhaps, a lower cap or a pause."""
+        view, table = self._view, self.last.table
+        then = view.envelope.server_table
+        usual: Mask = view.responsive[servers] & (table.spared_at[servers] < report["heard"])
+        usual &= table.rise_cap_w[servers] == 0
+        for name in ("session", "lapses", "term", "token"):
+            usual &= report[name] == then.readings[name][servers]
+        phase = then.readings["phase"][servers]
+        held = (report["phase"] == Phase.HELD.value) & (phase == Phase.RUNNING.value)
+        usual &= (report["phase"] == phase) | held
+        usual &= report["flags"] & ~then.readings["flags"][servers] & TROUBLE == 0
+        # Only the meter bounds a server that runs no job of the ledger's.
+        quiet_w = np.maximum(view.top_w[servers], view.inventory.idle_w[servers] * (1 + WARM_SHARE))
+        usual &= view.current[servers] | (report["draw_w"] <= quiet_w)
+        return usual
+
+    def _counts_from(self, servers: Ints, heard: Floats) -> Floats:
+        """When a look would take these servers' changes to have begun."""
+        view = self._view
+        steady_at = view.envelope.changes.steady_at(view.changed_at, view.draws, servers)
+        return np.minimum(heard, np.maximum(self.last.table.obeyed_at[servers], steady_at))
+
+    def _hoped_w(self, servers: Ints, level_w: Floats, early_s: Floats) -> Floats:
+        """One that obeyed earlier than its term allows for has fallen further."""
+        ratings, settled_w = self._view.ratings, self.obeyed.top_w[servers]
+        runs = self.obeyed.run[servers]
+        fall_s = np.where(runs, ratings.cap_settle_s, ratings.pause_settle_s).clip(1e-3)
+        further_w = (self._view.top_w[servers] - settled_w) * early_s / fall_s
+        return np.minimum(level_w, np.maximum(level_w - further_w, settled_w))
+
+
+def _terms(view: SiteSnapshot, at: LeaseTime) -> Floats:
+    terms = ACKNOWLEDGED.terms(view, at)
+    rows = terms.level_w, terms.risk.beyond_w.values, terms.risk.variance.values, terms.level_w
+    return np.array(rows, np.float32)
+
+
+def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stopped: bool) -> Mask:
+    """It has the cap that this view gives it, and its job runs, pauses or stands still as there."""
+    readings, motion = view.envelope.server_table.readings, leases.RUN | leases.PAUSING
+    flags, expected = report["flags"] & motion, readings["flags"][servers] & motion
+    alike = (flags == expected) | (flags & expected & leases.PAUSING != 0)
+    if or_stopped:
+        alike |= flags == 0
+    return np.logical_and(alike, report["cap_w"] == readings["cap_w"][servers])

@@ -1,0 +1,93 @@
+"""Accepting an event as soon as the servers' answers cover its target.
+
+Between two rounds the answers go into a running sum, which costs far less than a look, and so
+leaves the cores to the relays. The sum errs high. A look decides where that could matter: once the
+answers have paused close to the target, or just before the deadline.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.bounds.running_sum import RunningSum
+from wattlease.control.events.answers import Events, ceiling_w
+from wattlease.control.limits import Limit
+from wattlease.control.servers.foresight import LastLook
+from wattlease.control.servers.observer import Observer
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+LULL_S = 0.01
+"""Answers have paused once none has come for this long."""
+LEAST_HORIZON_S = 0.05
+"""Every sum counts the orders that are obeyed within this long of its view."""
+LAST_LOOKS_S = 0.1
+"""This close to a deadline, a look does not wait for a pause."""
+
+
+class _Awaited(NamedTuple):
+    limit: Limit
+    total: RunningSum
+    ceiling_w: float
+
+
+class Confirmer:
+    sum_type = RunningSum
+
+    def __init__(
+        self,
+        events: Events,
+        observer: Observer,
+        observe: Callable[[LeaseTime], SiteSnapshot],
+        round_s: float,
+    ) -> None:
+        self._events, self._observer, self._observe = events, observer, observe
+        self._round_s = round_s
+        self.look_s = LULL_S + round_s * events.inventory.count / 1e6
+        """The least time between two looks that are no round's."""
+        self._grounds: object = None
+        self._awaited: list[_Awaited] = []
+        self.wake_at = self._looked_at = self._lowered_at = LONG_AGO
+        self.confirmed_by: tuple[LeaseTime, list[RunningSum]] = LONG_AGO, []
+        """The sums that last confirmed an event, for a simulator to check."""
+
+    def hurry(self, now: LeaseTime) -> None:
+        """There are new answers, or new orders."""
+        self.wake_at = now
+
+    def tick(self, now: LeaseTime) -> None:
+        self.wake_at, last = now + LULL_S, self._observer.last_look()
+        if self._events.is_out_of_time(now):
+            self._look(now)
+            return
+        wants_a_look = last.is_outdated(now) or self._add_up(last, now)
+        if wants_a_look and now >= self._looked_at + self.look_s:
+            self._look(now)
+
+    def _look(self, now: LeaseTime) -> None:
+        self._looked_at = now
+        self._events.settle(self._observe(now))
+
+    def _add_up(self, last: LastLook, now: LeaseTime) -> bool:
+        """Accept the events that their sums cover. True if a look might confirm another."""
+        limits = self._events.unconfirmed(last.view, now)
+        if (grounds := (last.view, last.table.table_number, limits)) != self._grounds:
+            self._grounds, self._awaited = grounds, [self._begin(last, x) for x in limits]
+        self.confirmed_by, worth_a_look = (now, []), False
+        for limit, total, most_w in self._awaited:
+            if total.take_news():
+                self._lowered_at = now
+            if total.mean_w <= most_w:
+                self.confirmed_by[1].append(total)
+                self._events.confirm(limit, now)
+            elif total.hoped_w <= most_w and self._lowered_at > self._looked_at:
+                worth_a_look |= now >= min(self._lowered_at + LULL_S, limit.due - LAST_LOOKS_S)
+        return worth_a_look
+
+    def _begin(self, last: LastLook, limit: Limit) -> _Awaited:
+        """It counts orders that are obeyed before the next round, if a stop is then in time."""
+        view = last.view
+        in_time_s = limit.due - view.ratings.pause_settle_s - view.now
+        horizon_s = max(min(self._round_s, in_time_s), LEAST_HORIZON_S)
+        total = self.sum_type(last, limit.scope, limit.due, view.now + horizon_s)
+        return _Awaited(limit, total, ceiling_w(limit, total.obeyed))

@@ -1,0 +1,72 @@
+"""Looks that are not kept: what the view would be if servers reported this or that."""
+
+import numpy as np
+
+from wattlease.control.arrays import Mask
+from wattlease.control.frozen import alias, freeze, thawed
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
+from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.standing import LATE_ANSWER
+from wattlease.control.servers.state import ServerTable
+from wattlease.model import leases
+from wattlease.model.timing import LeaseTime
+
+
+class LastLook:
+    """A view, with all that is needed to take it further. Nothing here changes the leader."""
+
+    def __init__(
+        self,
+        view: SiteSnapshot,
+        known: Knowledge,
+        sightings: Sightings,
+        estimator_type: type[Estimator],
+        live: tuple[Allocations, ServerTable, Grants],
+    ) -> None:
+        """`known` is what that look left."""
+        self.view, self._known, self._sightings = view, known, sightings
+        self._estimator_type = estimator_type
+        self._allocations, self.table, self._grants = live
+
+    def is_outdated(self, now: LeaseTime) -> bool:
+        """Whether the view has changed by anything but reports: by the ledger, or by silence."""
+        view, table, timing = self.view, self.table, self.view.inventory.site.timing
+        if not self._known.allocations or self._known.allocations[0] != self._allocations.stamp:
+            return True
+        late = view.responsive & (table.owed_since <= now - LATE_ANSWER * timing.reach_s)
+        unheard = view.responsive & (table.readings["heard"] <= now - timing.silent_s)
+        renewed = view.silent & (self._grants.quiet_since(now) > self._sightings.quiet_since)
+        return bool((unheard | renewed).any() or not table.acknowledged(np.flatnonzero(late)).all())
+
+    def owing(self) -> Mask:
+        """The servers that have been told to go lower than the view has them."""
+        view, table, standing = self.view, self.table, self.view.envelope.standing
+        stops = standing.running & ~standing.pausing & ~table.run & view.allocations.pausable
+        return ((table.cap_w < standing.cap_w) | stops) & view.responsive & (table.rise_cap_w == 0)
+
+    def once_obeyed(self, servers: Mask, at: LeaseTime) -> SiteSnapshot:
+        """The view, had these servers reported at that time that they have obeyed their orders."""
+        view, table = self.view, self.table.frozen()
+        table.readings = readings = thawed(view.envelope.server_table.readings)
+        stops = servers & view.running & ~table.run & view.allocations.pausable
+        flags = readings["flags"]
+        flags -= (flags & leases.RUN) * stops
+        flags[stops & (view.allocations.pause_s > 0)] |= leases.PAUSING
+        np.minimum(readings["cap_w"], table.cap_w, out=readings["cap_w"], where=servers)
+        readings["heard"][servers], readings["stopped_s"][stops] = at, -1
+        table.obeyed_at = freeze(readings)["heard"]
+        return self.retaken(table, view.now)
+
+    def retaken(self, table: ServerTable, now: LeaseTime) -> SiteSnapshot:
+        """The view with this frozen table, and with nothing learned of what jobs want."""
+        known = self._known
+        if known.models:
+            models = alias(known.models)
+            models.wants = models.wants._replace(at=now)
+            known = known._replace(models=models)
+        sightings = self._sightings._replace(
+            now=now, server_table=table, raised_cap_w=self.table.rise_cap_w.copy()
+        )
+        return self._estimator_type(known, sightings, self._allocations).look()[0]
