@@ -1,0 +1,27 @@
+# Confirming by a running sum
+
+**Problem.** On starved cores a one-second offer was [refused when taken](late-confirmations.md), although power had reached the target. While it waited, the leader took a whole look
+9 to 12 times, on the cores that the relays were short of. On ample cores the last of those looks stood between the last answer and the log, for 3 to 9 ms at 12,000 servers.
+
+A throw-away trial had kept a tally of watts for each acknowledgement. Once in 104 events it confirmed an event that the bound put 2.5 MW short, in a run where leases lapsed.
+It ignored all that changed after its round.
+
+## Where the terms come from
+
+| option | verdict |
+| --- | --- |
+| Watts from the plan, for each acknowledgement | The trial. It is a second model of a server, and knows nothing of lapses or restarts |
+| The terms of the proposed orders, which the plan already has | My first choice, as it costs nothing. But by reading, they can be under the acknowledged terms that follow: a new cap makes an older, unproved one likely to fail again, and a job that is paused in a save still draws for the save |
+| Use the sum only to decide when to look | Always right, but the look stays between the last answer and the log |
+| **A look at forged reports, in which every order has been obeyed** | Chosen. No rule is written twice. It costs one look a round, made while the orders are on their way |
+
+A report gets the forged term only if it is the report that was forged. One that is neither that nor the old one counts at the server's peak. So the list is of what is safe, and a kind of news that nobody thought of errs high.
+
+A term depends on when the order was obeyed, since a cap falls for 2 s. The forged reports are dated a round ahead, and any that was obeyed by then gets that term. With one second to go, that gives away up to a tenth of each cap's drop.
+So a second sum keeps about the least that a look could show. If that is enough and the answers have paused for 10 ms, a look decides.
+
+## The check
+
+The simulator takes a look that it does not keep at each confirmation, and fails if the sum is under its bound. Both leave out what new readings teach of meters' errors and jobs' draw: that is noise from look to look, and no sum can follow it.
+
+For 60 random runs I also made that check at every addition, and server by server: 227 checks, and no term was ever under. The sum confirmed 51 of the 55 events that were shed first, and a whole look, with its own errors and ceiling, would have confirmed all 51.
