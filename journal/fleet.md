@@ -97,7 +97,6 @@ Four copies of `small` delivered 149 to 160% of a 4.6% drop that was held for 2 
 
 ## Left open
 
-- A site notes a step of its calendar only while it traces a hold. So one that goes wrong earlier, and is put right later, all while the site is cut off, is seen by nobody. The site would have to log each step against every open hold.
 - A small site shows a risk while it rises to an eased share. It does so with no fleet too. In one trace of 40 servers, resumes filled the levels to 101.2 kW under a limit of 103.2 kW. The bound then added 7.1 kW for failed caps, and the same round paused four servers again.
 - An offer does not survive a site falling silent before it is taken. To promise that, the largest site would always have to count at its peak.
 - A site's own event and its share can sell the same power to two buyers. Commitments have no programme.

@@ -27,3 +27,38 @@ def test_a_limit_claims_nothing_for_load_that_had_ended_before_its_start():
     figures = fleet.ask(api.GetTrace("e")).figures
     assert figures.mean_mw < 1.3 * LOAD_MW
     assert figures.counted_from_mw == pytest.approx(figures.mean_mw, rel=0.02)
+
+
+def lose_the_fleets_controllers(fleet):
+    for controller in fleet.fleet.controllers:
+        controller.kill()
+        fleet.world.after(42, controller.revive)
+
+
+def cut_the_site_off(fleet):
+    fleet.cut(0)
+    fleet.world.after(42, fleet.heal)
+
+
+@pytest.mark.parametrize("blind", [lose_the_fleets_controllers, cut_the_site_off])
+def test_nor_does_it_if_the_fleet_could_not_see_that_load_end(blind):
+    fleet = LiveFleet((1,))
+    fleet.accepted(limit_mw=0.06, notice_s=25, hold_s=5)
+    for job in fleet.sites[0].genesis.running[:5]:
+        fleet.ask(api.CancelJob(job.id), site=0)
+    blind(fleet)
+    fleet.wait(55)
+    figures = fleet.ask(api.GetTrace("e")).figures
+    assert figures.counted_from_mw == pytest.approx(figures.mean_mw, rel=0.02)
+
+
+def test_nor_for_a_site_that_took_no_share_and_was_out_of_reach_at_the_start():
+    fleet = LiveFleet((1, 1))
+    fleet.cut(0)
+    fleet.accepted(limit_mw=0.13, notice_s=25, hold_s=5)
+    for job in fleet.sites[0].genesis.running[:5]:
+        fleet.ask(api.CancelJob(job.id), site=0)
+    fleet.world.after(30, fleet.heal)
+    fleet.wait(65)
+    left_mw = fleet.power_mw(fleet.world.calendar(-2), fleet.world.calendar()).mean()
+    assert fleet.ask(api.GetTrace("e")).figures.counted_from_mw == pytest.approx(left_mw, rel=0.02)

@@ -50,36 +50,6 @@ def test_a_booking_is_kept_though_a_sites_calendar_has_moved_since(fleet, ahead_
     fleet.assert_kept()
 
 
-def miss_while_cut_off_and_behind(fleet):
-    answer = fleet.accepted(drop_mw=0.04, notice_s=25)
-    fleet.cut(0)
-    fleet.wait(17)
-    fleet.set_calendars(0, -30)
-    fleet.wait(100)
-    assert fleet.power_mw(answer.due, answer.end).mean() > 1.03 * answer.target_mw
-
-
-def verdict_once_healed(fleet):
-    fleet.wait(3)
-    fleet.heal()
-    fleet.wait(15)
-    return fleet.ask(api.GetEvent("e")).verdict
-
-
-def test_seconds_that_bear_the_wrong_times_do_not_show_a_missed_event_as_kept(fleet):
-    miss_while_cut_off_and_behind(fleet)
-    assert verdict_once_healed(fleet) == "unknown"
-
-
-def test_nor_do_those_of_a_trace_in_which_only_the_site_saw_its_calendar_step(fleet):
-    fleet.accepted(drop_mw=0.04)
-    fleet.cut(0)
-    for ahead_s in (0, -3, 0):
-        fleet.set_calendars(0, ahead_s)
-        fleet.wait(10)
-    assert verdict_once_healed(fleet) == "unknown"
-
-
 def test_a_site_that_shuts_the_fleet_out_is_not_counted_on_until_it_lets_it_in(fleet):
     answer = fleet.accepted(drop_mw=0.04, hold_s=600)
     revoked = api.Problem("unauthorized", "that token has been revoked")

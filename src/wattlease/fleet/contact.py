@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
 from wattlease.model.shares import (
+    MOST_SKEW_S,
     LogPlace,
     ShareQuote,
     ShareState,
@@ -17,8 +18,8 @@ from wattlease.model.timing import LONG_AGO, LeaseTime
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""
-MOST_SKEW_S = 0.5
-"""Sites' readings are added second by second, so their calendars must agree to within this."""
+CHECKED_SKEW_S = 2 * MOST_SKEW_S
+"""A poll that was so slow that the calendars could be further apart than this checks nothing."""
 SKEW_SAMPLES = 8
 QUOTE_STANDS_S = 2.5
 NEARLY_S = 0.5
@@ -88,6 +89,13 @@ class SiteContact:
     def is_skewed(self) -> bool:
         return bool(self._ahead_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
 
+    @property
+    def checked_era(self) -> str:
+        """The era of its calendar at the last poll, if that calendar was shown to be right."""
+        if self.outlook is None or self.is_skewed:
+            return ""
+        return self.outlook.era if max(map(abs, self.ahead_s)) <= CHECKED_SKEW_S else ""
+
     def in_reach(self, now: LeaseTime) -> bool:
         return now - self.heard_at < REACH_S
 
@@ -104,6 +112,8 @@ class SiteContact:
             self.outlook and outlook.place < self.outlook.place
         ):
             return False
+        if self.outlook and outlook.era != self.outlook.era:
+            self._ahead_s.clear()
         self.outlook, self.error, self.shut_out = outlook, None, False
         self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
         new, known = outlook.facts, self.facts

@@ -2,16 +2,15 @@
 
 from collections import deque
 from dataclasses import dataclass, field
-from functools import partial
 from math import ceil, floor
 
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.fleet.contact import SiteContact
+from wattlease.fleet.contact import CHECKED_SKEW_S, ShareWindow, SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.entries import FleetAppend
-from wattlease.fleet.settlement import shared_w, start_load
+from wattlease.fleet.settlement import LoadsAtStart, shared_w
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.state import Split, Stake
 from wattlease.judging.judge import Judge
@@ -20,6 +19,7 @@ from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import EventRecord, Point
 from wattlease.model import api, views
 from wattlease.model.seconds import SAMPLE_S, UNWATCHED_S, EventSeconds, SecondsRun
+from wattlease.model.shares import ShareSeconds
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 
 ASK_EVERY_S = 2.0
@@ -46,9 +46,7 @@ class _SiteSeconds:
     complete_at_s: float = 0.0
     """When it last said that none would follow. A hold that is made later starts them again."""
 
-    def hear(self, contact: SiteContact, asked_s: float, page: EventSeconds, _: LeaseTime) -> None:
-        if contact.is_skewed:
-            page = page.without_bounds()
+    def hear(self, asked_s: float, page: EventSeconds) -> None:
         self.runs += [run for run in page.runs if run.first_s + run.count > self.next_s]
         self.next_s = max(self.next_s, page.next_s)
         self.complete_at_s = asked_s if page.complete else 0.0
@@ -67,6 +65,7 @@ class _Summing:
     next_s: int
     """The first second that is not yet in the log."""
     sites: dict[str, _SiteSeconds]
+    loads: LoadsAtStart
     asked_at: LeaseTime = LONG_AGO
     logging: bool = False
 
@@ -126,32 +125,61 @@ class FleetRecorder:
         for name in sorted(due, key=lambda name: summings[name].asked_at)[:TRACES_A_TICK]:
             # An entry that landed behind an amendment would judge the window by its old terms.
             if not self._deals.is_logging(name):
+                self._note_loads(events[name], summings[name], now)
                 self._log(events[name], summings[name], calendar_s)
-                self._ask(name, summings[name], now)
+                self._ask(events[name], summings[name], now)
 
     def _begin(self, event: EventRecord) -> _Summing:
         next_s = _first_s(event)
         if event.points:
             next_s = max(next_s, floor(event.origin.timestamp() + event.points[-1].offset_s) + 1)
         split = self._ledger.state.splits[event.request.id]
-        return _Summing(next_s, {site: _SiteSeconds(next_s - MARGIN_S) for site in split})
+        sites = {site: _SiteSeconds(next_s - MARGIN_S) for site in split}
+        return _Summing(next_s, sites, LoadsAtStart(event.start))
 
-    def _ask(self, name: str, summing: _Summing, now: LeaseTime) -> None:
+    def _note_loads(self, event: EventRecord, summing: _Summing, now: LeaseTime) -> None:
+        if summing.loads.start != event.start:
+            summing.loads = LoadsAtStart(event.start)
+        summing.loads.poll(self._sites, now)
+
+    def _ask(self, event: EventRecord, summing: _Summing, now: LeaseTime) -> None:
         summing.asked_at = now
         for site, seconds in summing.sites.items():
             contact = self._sites.contacts.get(site)
-            # After a silence a poll must come first, to show whether its calendar is right.
             if contact and contact.in_reach(now) and len(seconds.runs) < RUNS_AHEAD:
-                request = api.GetShareSeconds(self._sites.fleet, site, name, seconds.next_s)
-                heard = partial(seconds.hear, contact, self._clock.seconds(now))
-                self._sites.ask(request, EventSeconds, heard, now)
+                self._ask_site(event, summing, contact, now)
+
+    def _ask_site(
+        self, event: EventRecord, summing: _Summing, contact: SiteContact, now: LeaseTime
+    ) -> None:
+        """Only once a poll has shown its calendar to be either right or wrong."""
+        if contact.outlook is None or not (contact.checked_era or contact.is_skewed):
+            return
+        site, era, asked_s = contact.name, contact.outlook.era, self._clock.seconds(now)
+        seconds, loads, is_skewed = summing.sites[site], summing.loads, contact.is_skewed
+
+        def heard(page: ShareSeconds, _: LeaseTime) -> None:
+            seconds.hear(asked_s, page.without_bounds() if is_skewed else page)
+            if page.start_load_w is not None:
+                loads.logged_w[site] = page.start_load_w
+
+        window = ShareWindow(*(at.timestamp() for at in (event.start, event.due, event.end)))
+        starts_from_s = floor(contact.start_s(window) - CHECKED_SKEW_S)
+        request = api.GetShareSeconds(
+            self._sites.fleet, site, event.request.id, seconds.next_s, era, starts_from_s
+        )
+        self._sites.ask(request, ShareSeconds, heard, now)
 
     def _log(self, event: EventRecord, summing: _Summing, calendar_s: float) -> None:
         split = self._ledger.state.splits[event.request.id]
         until_s, closed = _reach(event, split, summing, calendar_s)
         if until_s > summing.next_s + SECONDS_AN_ENTRY:
             until_s, closed = summing.next_s + SECONDS_AN_ENTRY, False
-        load = start_load(event, split, self._sites, calendar_s)
+        # Each site has logged its load by the time that it logs a second from after the start.
+        started = until_s > event.start.timestamp()
+        load = summing.loads.unlogged(event, split, self._sites) if started else None
+        if load:  # It goes ahead of the points, whose shared energy depends on it.
+            until_s, closed = summing.next_s, False
         if until_s <= summing.next_s and not (closed or load):
             return
         points = self._points(event, split, summing, until_s)

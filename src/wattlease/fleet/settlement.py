@@ -1,7 +1,7 @@
 """What a fleet's event may claim: the load that it counts from, less what other events claim."""
 
 from collections.abc import Iterable
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 import numpy as np
 
@@ -11,20 +11,40 @@ from wattlease.ledger.arithmetic import Floats
 from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.overlaps import Claimant, shared
 from wattlease.ledger.records import EventRecord, Point, StartLoad
+from wattlease.model.timing import LeaseTime
 from wattlease.model.views import Period
 
 BASELINE = timedelta(seconds=10)
 """A site's baseline is its mean over this long, and stands still while an event holds it down."""
 
 
-def start_load(event: EventRecord, split: Split, sites: Sites, now_s: float) -> StartLoad | None:
-    """The sum of the sites' baselines, if that is to be logged now. After the window they move."""
-    logged = event.start_load is not None and event.start_load.start == event.start
-    if logged or not event.start.timestamp() <= now_s < event.end.timestamp():
-        return None
-    facts = {name: contact.facts for name, contact in sites.contacts.items()}
-    load_w = sum((facts.get(name) or stake).baseline_w for name, stake in split.items())
-    return StartLoad(event.start, [Period(event.start - BASELINE, event.start, load_w / 1e6)])
+class LoadsAtStart:
+    """Each site's load as an event started. Its own log has that, however late the fleet asks."""
+
+    def __init__(self, start: datetime) -> None:
+        self.start = start
+        self.logged_w: dict[str, float] = {}
+        self._polled_w: dict[str, float] = {}
+        """For a site that had no hold then: the first baseline that it has reported since."""
+
+    def poll(self, sites: Sites, now: LeaseTime) -> None:
+        if sites.clock.calendar(now) < self.start:
+            return
+        for name, contact in sites.contacts.items():
+            if contact.outlook and contact.facts and contact.in_reach(now):
+                self._polled_w.setdefault(name, contact.facts.baseline_w)
+
+    def unlogged(self, event: EventRecord, split: Split, sites: Sites) -> StartLoad | None:
+        """Their sum, if it is news. It is raised only on the word of every site's log."""
+        facts = {name: contact.facts for name, contact in sites.contacts.items()}
+        last_known_w = {name: (facts.get(name) or it).baseline_w for name, it in split.items()}
+        best_w = last_known_w | self._polled_w | self.logged_w
+        load_mw = sum(best_w[name] for name in split) / 1e6
+        if event.start_load and event.start_load.start == self.start:
+            old_mw = event.start_load.periods[0].power_mw
+            if load_mw == old_mw or (load_mw > old_mw and split.keys() - self.logged_w.keys()):
+                return None
+        return StartLoad(self.start, [Period(self.start - BASELINE, self.start, load_mw)])
 
 
 def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventRecord]) -> Floats:

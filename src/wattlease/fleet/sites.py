@@ -77,7 +77,9 @@ class Sites:
         self, contact: SiteContact, now: LeaseTime, firm: Callable[[], None] | None = None
     ) -> None:
         """With `firm`, the site makes its floors afresh, and that is called once they are here."""
-        request = api.GetOutlook(self.fleet, contact.name, contact.digest, firm is not None)
+        request = api.GetOutlook(
+            self.fleet, contact.name, contact.digest, firm is not None, contact.checked_era
+        )
         self.ask(request, SiteOutlook, partial(self._heard, contact, now, firm), now)
 
     def take_polled(self) -> list[SiteContact]:

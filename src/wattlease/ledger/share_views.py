@@ -3,12 +3,14 @@
 from collections.abc import Iterator
 from datetime import datetime
 
+from wattlease.ledger.figures import mean_mw
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
 from wattlease.ledger.shares import ShareRecord
+from wattlease.model.api import GetShareSeconds
 from wattlease.model.fleet_views import HeldShare, TieView
 from wattlease.model.seconds import EventSeconds, SecondsRun
-from wattlease.model.shares import LogPlace, ShareState
+from wattlease.model.shares import LogPlace, ShareSeconds, ShareState
 
 
 def accepted_holds(state: State, share: ShareRecord | None) -> Iterator[EventRecord]:
@@ -41,14 +43,27 @@ def tie_view(state: State, at: datetime) -> TieView:
     )
 
 
-def share_seconds(state: State, name: str, since_s: int) -> EventSeconds:
+def traced_holds(state: State) -> Iterator[str]:
+    for share in state.fleet.shares.values():
+        yield from (it.request.id for it in accepted_holds(state, share) if it.seconds)
+
+
+def share_seconds(state: State, request: GetShareSeconds) -> ShareSeconds:
+    share = state.fleet.shares.get(request.id)
+    holds = sorted(accepted_holds(state, share), key=lambda it: it.start)
+    page = _joined_seconds(holds, state.fleet.era.mistimed, request.since_s)
+    loads = (it.start_load for it in holds if it.start.timestamp() >= request.starts_from_s)
+    load_w = next((mean_mw(load.periods) * 1e6 for load in loads if load and load.periods), None)
+    return ShareSeconds(page.runs, page.next_s, page.complete, load_w)
+
+
+def _joined_seconds(holds: list[EventRecord], mistimed: list[str], since_s: int) -> EventSeconds:
     """Each hold has a trace of its own. They overlap, and each is logged at its own pace."""
-    holds = sorted(accepted_holds(state, state.fleet.shares.get(name)), key=lambda it: it.start)
     runs: list[SecondsRun] = []
     next_s, complete = since_s, True
     for hold in holds:
         page = page_of_seconds(hold, next_s)
-        if any(finding.reason == "calendar_stepped" for finding in hold.findings):
+        if hold.request.id in mistimed:
             page = page.without_bounds()
         # An earlier hold that is still being traced may yet fill a gap.
         if page.runs and (

@@ -2,8 +2,9 @@
 
 from datetime import datetime, timedelta
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from wattlease.ledger.eras import CalendarEra
 from wattlease.model.api import BoundFleet, ShareVersion, TieSite
 from wattlease.replication.audit import Audit, Stamp
 
@@ -55,6 +56,7 @@ class FleetTie(Struct):
     bounds: BoundFleet = BoundFleet()
     shares: dict[str, ShareRecord] = {}
     """By the fleet's id for the event."""
+    era: CalendarEra = field(default_factory=CalendarEra)
 
     @property
     def names(self) -> tuple[str, str] | None:

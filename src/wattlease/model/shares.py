@@ -9,12 +9,15 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from wattlease.model.seconds import EventSeconds
 from wattlease.model.views import ServerCounts
 
 HOLD_PREFIX = "fleet:"
 """The id of every hold begins with this."""
 MAX_LIVE_HOLDS = 1000
 """Half of a site's live events, so that a fleet always leaves room for the site's own."""
+MOST_SKEW_S = 0.5
+"""Sites' readings are added second by second, so their calendars must agree to within this."""
 
 LogPlace = tuple[int, int]
 """A site's history, and an index in its log. Answers that arrive late are put in order by it."""
@@ -40,6 +43,13 @@ class ShareState(Struct, frozen=True):
     """Only in the answer to the request that asked for them."""
     withdrawn: bool = False
     """The site's operator has taken the site out of this event."""
+
+
+class ShareSeconds(EventSeconds, frozen=True):
+    """One page of the seconds of a share."""
+
+    start_load_w: Watts | None = None
+    """The site's baseline as the share began, once it has logged that."""
 
 
 class SiteFacts(Struct, frozen=True):
@@ -94,3 +104,5 @@ class SiteOutlook(Struct, frozen=True):
     """By event, those with a live hold. None if they are as the poll's `digest` said."""
     sure: bool = True
     """False if too many servers are unread for its baseline to be believed."""
+    era: str = ""
+    """Its calendar has not stepped while this has been the same. Empty between two eras."""

@@ -7,8 +7,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from wattlease.control.leader import Leader
+from wattlease.control.shares.era_watch import EraWatch
 from wattlease.control.shares.outlook import Outlooks
 from wattlease.ledger import entries
+from wattlease.ledger.eras import EraChecked
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.share_views import (
     accepted_holds,
@@ -20,7 +22,14 @@ from wattlease.ledger.share_views import (
 from wattlease.ledger.shares import FleetBounded, FleetTied, ShareSet, ShareWithdrawn
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError, Reply
-from wattlease.model.shares import HOLD_PREFIX, MAX_LIVE_HOLDS, LogPlace, ShareQuote
+from wattlease.model.shares import (
+    HOLD_PREFIX,
+    MAX_LIVE_HOLDS,
+    LogPlace,
+    ShareQuote,
+    ShareSeconds,
+    SiteOutlook,
+)
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.calls import BUSY
 from wattlease.replication.handler import Reaction, Tenure, encode
@@ -36,8 +45,9 @@ class ShareDesk:
         leader: Leader,
         tenure: Tenure[entries.Change],
         status: Callable[[LeaseTime], views.Status],
+        eras: EraWatch,
     ) -> None:
-        self._leader, self._tenure, self._status = leader, tenure, status
+        self._leader, self._tenure, self._status, self._eras = leader, tenure, status, eras
         self._state, self._clock = leader.ledger.state, leader.clock
         self._outlooks = Outlooks(leader)
 
@@ -52,13 +62,11 @@ class ShareDesk:
         change: entries.Change | None = None
         match request:
             case api.GetOutlook():
-                return None, lambda: self._outlooks.outlook(
-                    request, self._status(now), self._place, now
-                )
+                return None, lambda: self._outlook(request, now)
             case api.QuoteShare():
                 return None, lambda: self._outlooks.quote(replace(request.window, hall=None), now)
             case api.GetShareSeconds():
-                return None, lambda: share_seconds(self._state, request.id, request.since_s)
+                return None, lambda: self._seconds(request)
             case api.TieSite():
                 if request.history != self._state.history:
                     raise ProblemError("conflict", "the site has been restored since")
@@ -68,6 +76,18 @@ class ShareDesk:
             case api.WithdrawShare():
                 change = self._withdraw(request.id, actor, now)
         return change, lambda: tie_view(self._state, self._clock.calendar(now))
+
+    def _outlook(self, request: api.GetOutlook, now: LeaseTime) -> SiteOutlook:
+        era = self._eras.present(self._state.fleet)
+        if era and era == request.checked_era and not self._state.fleet.era.checked:
+            self._tenure.append(EraChecked(era), "", lambda: None)
+        outlook = self._outlooks.outlook(request, self._status(now), self._place, now)
+        return replace(outlook, era=era)
+
+    def _seconds(self, request: api.GetShareSeconds) -> ShareSeconds:
+        if not request.era or request.era != self._eras.present(self._state.fleet):
+            raise ProblemError("unavailable", "the calendar may have stepped since the last poll")
+        return share_seconds(self._state, request)
 
     def set_share(self, request: api.SetShare, actor: str, reply: Reply, now: LeaseTime) -> None:
         """Log the version and judge a new hold side by side, and answer once both are done."""

@@ -1,0 +1,30 @@
+# What a fleet may believe of a site that it could not see
+
+Two wrong answers had one cause. The fleet filled in what it had not seen from what it had last seen.
+
+## A false `kept`
+
+A site is cut off, and its calendar goes 30 s behind. It sheds 30 s late, so the event is missed. Its seconds bear the same wrong times, and look perfect. If the calendar is put right before the link is back, the fleet's next poll finds no skew, and the verdict was `kept`.
+
+| option | what follows |
+| --- | --- |
+| Doubt every second from a time when the site was out of reach | Simple, but a cut link is inside the fault budget, and every such event would read `unknown` |
+| The leader logs each step against every open hold | It misses a step that comes with a failover, or with a reboot. Both gave `kept` too, once they had tests. A reboot is the likeliest way for a clock to jump |
+| Doubt a hold after any change of leader | Safe, but one failover during a cut would lose the verdict |
+| **Eras** | Chosen |
+
+An *era* is a stretch in which a site's calendar is known to have run evenly against the lease clock. Every controller remembers that offset, so an era outlasts a failover. A leader that sees a step, or that was not running to see one, logs a new era. The fleet's poll names the era in which it last found the calendar right, and the site logs that once. When an era ends unchecked, or with a step, the holds that have been traced so far lose their bounds. Seconds are fetched only in the era of the last poll, so a step cannot slip between a poll and a fetch.
+
+A check now needs proof. Before, a site counted as right unless it was proved wrong, so a poll whose answer was 4 s late passed a clock that was 3 s off.
+
+`tests/fleet/test_calendars.py` has the three ways to move a clock, each of which read `kept` before. It also has the control: three failovers and a reboot during a cut, with the clocks right, still read `kept`.
+
+**What remains.** A calendar may drift together with the lease clock, and be slewed back, or be put right in a reboot of every controller, all during a cut. Then every message and every local reading is the same as in a run with a right clock, so no rule can tell the two apart. To allow for the worst rate, 0.1%, would make `unknown` of any event that is over 500 s from a poll. That the calendars are right stays an assumption, as it is for a site alone.
+
+## Load that had ended before the start
+
+The load at a limit's start came from the last polls. With no leader, or with the site cut off, those were from the booking. In the test, half of a site's jobs ended before the start, and the report counted from 65.0 kW where 38.3 kW was true.
+
+Each site already logs its load at the start of each hold, for its own report. That figure now comes with the share's seconds, however late they are fetched. The fleet logs the sum before the first second of the window, since the energy that overlapping events share depends on it.
+
+A site with no hold has no such entry. It counts at the first baseline that it reports after the start. A later leader can only read that later, so such a sum may lower the logged one, and never raises it.

@@ -1,0 +1,83 @@
+"""A site's seconds prove something only if the fleet has checked the calendar that timed them."""
+
+import pytest
+
+from tests.fleet.live import LiveFleet
+from wattlease.model import api
+
+
+@pytest.fixture
+def fleet():
+    """With a booking, and its first site cut off."""
+    fleet = LiveFleet()
+    fleet.answer = fleet.accepted(drop_mw=0.04, notice_s=25)
+    fleet.cut(0)
+    return fleet
+
+
+def step(fleet, ahead_s):
+    fleet.set_calendars(0, ahead_s)
+
+
+def reboot(fleet, ahead_s):
+    """No controller lives through the change, so none sees a step."""
+    for controller in fleet.sites[0].controllers:
+        controller.kill()
+        fleet.world.after(1, controller.revive)
+    fleet.set_calendars(0, ahead_s)
+
+
+def fail_over(fleet, ahead_s):
+    leader = fleet.sites[0].leader()
+    leader.kill()
+    fleet.world.after(2, leader.revive)
+    fleet.set_calendars(0, ahead_s)
+
+
+def miss_by_being_behind(fleet, change):
+    fleet.wait(17)
+    change(fleet, -30)
+    fleet.wait(100)
+    answer = fleet.answer
+    assert fleet.power_mw(answer.due, answer.end).mean() > 1.03 * answer.target_mw
+
+
+def verdict_once_healed(fleet):
+    fleet.wait(3)
+    fleet.heal()
+    fleet.wait(15)
+    return fleet.ask(api.GetEvent("e")).verdict
+
+
+def test_seconds_that_bear_the_wrong_times_do_not_show_a_missed_event_as_kept(fleet):
+    miss_by_being_behind(fleet, step)
+    assert verdict_once_healed(fleet) == "unknown"
+
+
+@pytest.mark.parametrize("change", [step, reboot, fail_over])
+def test_nor_do_they_if_the_calendar_is_right_again_before_the_fleet_sees_it(fleet, change):
+    miss_by_being_behind(fleet, change)
+    change(fleet, 0)
+    assert verdict_once_healed(fleet) == "unknown"
+
+
+def test_nor_do_those_of_a_trace_in_which_only_the_site_saw_its_calendar_step():
+    fleet = LiveFleet()
+    fleet.accepted(drop_mw=0.04)
+    fleet.cut(0)
+    for ahead_s in (0, -3, 0):
+        fleet.set_calendars(0, ahead_s)
+        fleet.wait(10)
+    assert verdict_once_healed(fleet) == "unknown"
+
+
+def test_failovers_and_a_later_reboot_leave_the_seconds_of_a_checked_calendar_standing():
+    fleet = LiveFleet((1,))
+    fleet.accepted(drop_mw=0.01, notice_s=25)
+    fleet.cut(0)
+    for _ in range(3):
+        fail_over(fleet, 0)
+        fleet.wait(8)
+    fleet.wait(45)
+    reboot(fleet, 0)
+    assert verdict_once_healed(fleet) == "kept"
