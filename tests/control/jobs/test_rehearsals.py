@@ -8,7 +8,7 @@ from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import offer, play, site
 from wattlease.model import api
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec
-from wattlease.model.tasks import Failed
+from wattlease.model.tasks import Failed, Saved
 from wattlease_lab.plant.hardware import TOLD_VARIABLE
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -132,3 +132,24 @@ def test_a_deep_offer_is_kept_among_programs_that_stall_and_fail_their_checks():
     )
     figures = play(site(jobs=jobs, events=(offer("e", 90, 120, 10),)))
     assert figures.stops["crashed"] == 2 and 0 < figures.stops["parked"] <= 10
+
+
+def test_a_rehearsal_whose_checkpoint_dies_with_the_leader_is_followed_by_another():
+    live = running()
+    live.wait(REHEARSAL_S - 10)
+    first = job(live)
+    late = Saved(first.token, 1, None, (), 0.0, rehearsal="passed")  # To the last leader's order.
+    server = live.cluster.site.index_of[first.servers[0]]
+    live.leader.jobs.checkpoints.saved(server, late, live.snapshot().now)
+    live.wait(15)
+    assert job(live).checkpoint and "has passed" in job(live).rehearsal
+
+
+def test_a_rehearsal_does_not_wait_for_the_rest_of_the_site_to_ramp_back():
+    live = LiveSite(21, jobs=(JobGroup("work", 20),), layout={"ramp_mw_per_s": 0.007})
+    submit(live)
+    live.wait(5)
+    live.take_offer("e", 10, hold_s=REHEARSAL_S - 17)
+    live.wait(REHEARSAL_S + 5)
+    assert job(live).checkpoint
+    assert live.status().work_share < 0.99

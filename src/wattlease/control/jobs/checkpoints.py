@@ -153,7 +153,8 @@ class Checkpoints:
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
-        self._note_rehearsal(server, saved)
+        if saved.rehearsal == "failed":
+            self._note_rehearsal(server, saved)
         attempt = self.attempts.get(int(self.allocations.number[server]))
         if attempt is None or (attempt.token, attempt.number) != (saved.token, saved.number):
             self._explain(server, saved)
@@ -259,6 +260,7 @@ class Checkpoints:
         count = max(fitting(snapshot.allocations.checkpoint_gb[heads], room_gb), not flying)
         heads = heads[: min(count, MAX_ATTEMPTS - len(self.attempts))]
         pressing = requested[heads] | (overdue_s > 2 * allocations.checkpoint_every_s)[heads]
+        pressing |= rehearsing[heads]
         for head in self.ramp.claim_saves(heads, snapshot, pressing).tolist():
             if (job := allocations.job_on(head)) and job.spec.can_save:
                 self._begin(job, now)
@@ -334,6 +336,9 @@ class Checkpoints:
 
         attempt.logged = True
         self.decisions.append(change, "", lambda: self._acknowledge(attempt), try_again)
+        # A pass puts the next save off for a whole period, so it counts only with its checkpoint.
+        for server, saved in attempt.saved.items():
+            self._note_rehearsal(server, saved)
 
     def _acknowledge(self, attempt: Attempt) -> None:
         self._end(attempt)
