@@ -3,10 +3,15 @@
 from dataclasses import dataclass, replace
 
 from wattlease.control.scopes import WHOLE_SITE
+from wattlease.model.switching import PromiseKind
 from wattlease.model.timing import LeaseTime, Ratings, Timing
 
 BASELINE_S = 10.0
 MOST_GOVERNED = 4
+EARLY_S = 0.06
+"""A meter that samples 20 times a second must see the target met by the deadline."""
+LINGER_S = 0.25
+"""A limit is kept this long past its window, for the difference between calendars."""
 LimitId = tuple[str, int, int]
 
 
@@ -42,13 +47,19 @@ class Limit:
     slack_w: float | None = None
     """For a reserve's firing: how far an instant may be over the target, from the first."""
     standing: bool = False
-    """It only stands for a reserve in an objection, and is not to be governed by."""
+    """It only stands for a reserve's or a standing limit's claim, and is not to be governed by."""
     notice_s: float = 0.0
     """How long before its start it was asked for."""
     ordered_w: float | None = None
     """A lower level that the site tries to reach. Only `target_w` is promised."""
     promised: bool = True
     """False for the copy through which the governor pursues `ordered_w`."""
+    moving: bool = False
+    """It is of a standing limit, so no event has its id, and it may be replaced at any time."""
+
+    @property
+    def kind(self) -> PromiseKind:
+        return "standing limit" if self.moving else "reserve" if self.standing else "event"
 
     @property
     def lowest_w(self) -> float:
@@ -57,7 +68,7 @@ class Limit:
 
     @property
     def title(self) -> str:
-        return f"{'reserve' if self.standing else 'event'} {self.id!r}"
+        return f"{self.kind} {self.id!r}"
 
     @property
     def key(self) -> tuple[str, float]:

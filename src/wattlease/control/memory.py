@@ -10,6 +10,8 @@ Logged, and so read from the ledger:
   `Arrivals`               the starts that another scheduler was granted
   `Quotes`                 the load from which each offer that still stands has counted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
+  `MovingLimits`, `StandingLimits`, `LimitDesk`, `LimitRecorder`   standing limits, the limits
+                           that they have taken, and their verdicts
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
   `StraySwings`            the largest step seen in load of no known job
@@ -40,7 +42,7 @@ At its worst:
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `Governor`               prices, and the credit or debt of a window's mean so far
-  `Events`, `Confirmer.*`  unanswered requests, which clients send again
+  `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,

@@ -121,13 +121,17 @@ class FleetLedgerHandler(CommonHandler[FleetChange]):
                 return share_views(splits.get(self._event(request.id).request.id, {}))
             case api.GetStatement():
                 return statement(request.month, self._fleet, State(events=self._state.events), at)
-            case api.ListReserves():  # The grid's adapters look for reserves wherever they run.
+            case api.ListReserves() | api.ListStandingLimits():  # Adapters look wherever they run.
                 return views.Page([], 0)
         return super()._read(request, now)
 
     def _unanswerable(self, request: api.Request) -> ProblemError:
         if isinstance(request, _NEED_THE_LEADER):
             return ProblemError("unavailable", "the leader cannot govern: see `wattlease status`")
+        if isinstance(request, api.StandingRequest):
+            return ProblemError(
+                "invalid", "a fleet has no standing limits: book one at each of its sites instead"
+            )
         return ProblemError(
             "invalid", "this is a fleet, which has only events: ask one of its sites"
         )

@@ -196,7 +196,7 @@ class Judge:
         findings = self._findings
         alike = [index for index, each in enumerate(findings) if each.reason == reason]
         if alike and (len(findings) >= MOST_FINDINGS or _goes_on(findings[alike[-1]], new)):
-            findings[alike[-1]] = _joined(findings[alike[-1]], new)
+            findings[alike[-1]] = joined(findings[alike[-1]], new)
         else:
             findings.append(new)
 
@@ -216,7 +216,7 @@ def _goes_on(old: Stretch, new: Stretch) -> bool:
     return old.owed_mw == new.owed_mw and (new.since - old.until).total_seconds() < SAMPLE_S
 
 
-def _joined(old: Stretch, new: Stretch) -> Stretch:
+def joined(old: Stretch, new: Stretch) -> Stretch:
     def excess_mw(each: Stretch) -> float:
         return (each.low_mw if each.reason in MISSES else each.high_mw or 0.0) - each.owed_mw
 

@@ -5,6 +5,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+Verdict = Literal["none", "pending", "kept", "missed", "unknown", "short"]
+"""A firing or a mandatory order is `short` if all that the site could give was too little."""
 Reason = Literal[
     "under_limit",
     "over_limit",

@@ -12,6 +12,7 @@ from wattlease.model import views
 from wattlease.model.api import EventRequest, Role
 from wattlease.model.jobs import JobSpec
 from wattlease.model.reserves import ReserveRequest
+from wattlease.model.standing import StandingLimitRequest
 
 HIDDEN = "(hidden)"
 SHORTEST_SECRET = 8
@@ -27,6 +28,7 @@ FOR_THE_GRID = frozenset(
             "changed_by",
             "cancelled_by",
             "eased_by",
+            "set_by",
             "reason",
             "limited_by",
             "Risk.why",
@@ -47,7 +49,7 @@ FOR_THE_GRID = frozenset(
     )
 )
 """The only fields of free text that the grid is shown, besides its own requests."""
-_ASKED = (EventRequest, ReserveRequest)
+_ASKED = (EventRequest, ReserveRequest, StandingLimitRequest)
 
 
 def visible(view: object, role: Role) -> object:

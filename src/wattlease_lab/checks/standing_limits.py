@@ -47,7 +47,7 @@ def _measure(record: DrillRecord, feed: LimitFeed) -> StandingLimitFigures:
     figures = StandingLimitFigures(
         sent.id, answer.result, answer.t_s - sent.t_s, answer.floor_mw, len(feed.limits)
     )
-    waits_s = [wait_s for _, _, wait_s in _waits(record, feed) if wait_s < inf]
+    waits_s = [wait_s for _, _, wait_s in waits(record, feed) if wait_s < inf]
     figures.slowest_limit_s = max(waits_s, default=None)
     owing = record.meter.between(feed.due_s, np.nextafter(sent.until_s, 0))
     if answer.result != "accepted" or not len(owing):
@@ -75,7 +75,7 @@ def _usable_mw(record: DrillRecord, feed: LimitFeed, t_s: Floats) -> Floats:
     return usable_mw
 
 
-def _waits(record: DrillRecord, feed: LimitFeed) -> Iterator[tuple[LimitSent, float, float]]:
+def waits(record: DrillRecord, feed: LimitFeed) -> Iterator[tuple[LimitSent, float, float]]:
     """Each limit, for how long it was the latest, and how long its acceptance took."""
     answers = [
         x for x in record.lines(LimitAnswer) if (x.id, x.result) == (feed.sent.id, "accepted")
@@ -118,7 +118,7 @@ def _check_answers(record: DrillRecord, feed: LimitFeed) -> Iterator[Finding]:
         if (answer.id, answer.result) == (name, "refused"):
             refused = f"{answer.limit_mw:g} MW was refused at {answer.t_s:.2f} s"
             yield Finding("standing limit", f"{name}: {refused}")
-    for limit, latest_s, wait_s in _waits(record, feed):
+    for limit, latest_s, wait_s in waits(record, feed):
         if min(latest_s, wait_s) > deadline_s:
             which = f"the limit sent at {limit.t_s:.2f} s"
             yield Finding("standing limit", f"{name}: {which} was not accepted in {deadline_s:g} s")

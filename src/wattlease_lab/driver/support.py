@@ -23,8 +23,6 @@ def _lacking(scenario: Scenario | FleetScenario) -> Iterator[str]:
         for site in scenario.sites:
             yield from _lacking(site.template)
         return
-    if scenario.standing_limits:
-        yield "standing limits ([[standing_limits]])"
     if scenario.site.ramp_mw_per_min is not None:
         yield "limit on a minute's ramp (ramp_mw_per_min)"
     if any(reserve.deadline_s < LEAST_DEADLINE_S for reserve in scenario.reserves):

@@ -242,6 +242,7 @@ class FakeCluster:
     """Its views have only the fields that the adapter reads."""
 
     def __init__(self, slurm: FakeSlurm) -> None:
+        self.standing_limits = []
         self._slurm = slurm
         self.views: dict[str, SimpleNamespace] = {}
         self.windows: list[tuple[float, float]] = []
@@ -312,7 +313,10 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        return SimpleNamespace(at=at, events=events, versions=SimpleNamespace(format=self.format))
+        versions = SimpleNamespace(format=self.format)
+        return SimpleNamespace(
+            at=at, events=events, versions=versions, standing_limits=self.standing_limits
+        )
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()

@@ -20,6 +20,7 @@ from wattlease.model.relay_pairs import pairs_of, with_relays
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
+from wattlease.model.standing import StandingLimitRequest
 from wattlease.replication.calls import EXPIRED
 from wattlease.replication.decided import SWEEP_S
 from wattlease_lab.scenario.growth import _addressed
@@ -243,6 +244,24 @@ def reserve_cancel(site):
     yield api.CancelReserve("r")
 
 
+BOOK_FEED = api.BookStandingLimit(StandingLimitRequest("feed", 1, 10))
+
+
+def cancelled_standing_limit(site):
+    yield BOOK_FEED
+    site.do(api.CancelStandingLimit("feed"))
+
+
+def early_standing_cancel(site):
+    yield api.CancelStandingLimit("feed")
+    site.do(BOOK_FEED)
+
+
+def early_limit(site):
+    yield api.SetLimit("feed", 1, 2)
+    site.do(BOOK_FEED)
+
+
 def control_off(site):
     site.cluster.log_oracle.shadow_asked = True
     yield api.SetControl(False, hall=site.cluster.site.halls[0])
@@ -304,6 +323,9 @@ STORIES = [
     Story(api.BookReserve, withdrawn_reserve),
     Story(api.CallReserve, early_reserve_call),
     Story(api.CancelReserve, reserve_cancel),
+    Story(api.BookStandingLimit, cancelled_standing_limit),
+    Story(api.CancelStandingLimit, early_standing_cancel),
+    Story(api.SetLimit, early_limit),
     Story(api.SetControl, control_off),
     Story(api.StartMaintenance, maintenance),
     Story(api.EndMaintenance, early_end_of_maintenance),
@@ -325,6 +347,7 @@ def test_every_route_that_changes_anything_is_here():
     changing = {x.request for x in ROUTES if x.method != "GET"} - {
         api.PreviewEvent,
         api.PreviewReserve,
+        api.PreviewStandingLimit,
     }
     assert changing == {x.request for x in ROUTES if x.changes}
     assert changing == {story.kind for story in STORIES} | set(map(type, UNLOGGED)) | IN_A_FLEET

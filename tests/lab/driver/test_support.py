@@ -19,7 +19,6 @@ from wattlease_lab.scenario.schema import load
 @pytest.mark.parametrize(
     ("name", "key"),
     [
-        ("follow", "standing_limits"),
         ("gentle", "ramp_mw_per_min"),
         ("blink", "deadline_s"),
     ],
@@ -33,8 +32,8 @@ def test_no_back_end_runs_it(tmp_path, name, key):
 
 
 def test_the_command_says_why_and_exits_with_1(tmp_path):
-    command = [Path(sys.executable).with_name("wattlease"), "drill", SCENARIOS / "follow.toml"]
+    command = [Path(sys.executable).with_name("wattlease"), "drill", SCENARIOS / "gentle.toml"]
     done = subprocess.run([*command, "--out", tmp_path], capture_output=True, text=True)
     assert done.returncode == 1
-    assert "has no standing limits" in done.stderr
+    assert "has no limit on a minute's ramp" in done.stderr
     assert not list(tmp_path.iterdir())

@@ -62,6 +62,12 @@ def event_in_force(events: list[HoldSpan], now: float) -> HoldSpan | None:
     return HoldSpan(min(live).since, max(span.until for span in live)) if live else None
 
 
+def has_standing_limit(status: Status) -> bool:
+    """One may slow a job again and again for a few seconds, and each of those times is lent."""
+    taken = (each.latest for each in status.standing_limits if each.state == "standing")
+    return any(latest and latest.limit_mw is not None for latest in taken)
+
+
 class LostTime:
     def __init__(self, watched_at: float, poll_s: float) -> None:
         self._watched_at = watched_at
@@ -88,8 +94,9 @@ class LostTime:
         affected = external_jobs(cluster, prefix, affected=True) if jobs else []
         events = event_spans(status, now)
         # An event caps the servers of jobs that the cluster has not been told of.
-        capped = unregistered if event_in_force(events, now) else set()
-        self._watch(now, jobs, events, affected, capped)
+        limited = bool(event_in_force(events, now)) or has_standing_limit(status)
+        capped = unregistered if limited else set()
+        self._watch(now, jobs, events, affected, capped, limited)
         return status
 
     def _watch(
@@ -99,6 +106,7 @@ class LostTime:
         events: list[HoldSpan],
         affected: list[JobView],
         capped: set[str],
+        limited: bool,
     ) -> None:
         """`affected` are the jobs that the leader slows, and `capped` more servers that it caps."""
         last = self._watched_at
@@ -110,7 +118,7 @@ class LostTime:
         event = event_in_force(events, now)
         until = min(event.until, last + AHEAD_S) if event else now + 1
         self._note_slowed(affected, capped, last)
-        for id, since in self._slowed(jobs, event is not None, now).items():
+        for id, since in self._slowed(jobs, limited, now).items():
             self.add([id], HoldSpan(max(since, event.since) if event else since, until))
         self._watched_at = now
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Ints
 from wattlease.control.limits import Limit
 from wattlease.control.power.arrivals import Arrivals
+from wattlease.control.power.bands import Band
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
 from wattlease.control.power.schedule import Schedule
@@ -27,6 +29,8 @@ from wattlease.replication.clock import CalendarClock
 _CARRIED = ("cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `ServerTable`: what a successor would soon know too."""
+
+Scoped = TypeVar("Scoped", Limit, Band)
 
 
 def schedule_for(site: Site, present: Schedule, ledger: Ledger, clock: CalendarClock) -> Schedule:
@@ -47,7 +51,8 @@ def schedule_for(site: Site, present: Schedule, ledger: Ledger, clock: CalendarC
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
     limits = [_rescoped(x, old, snapshot.inventory) for x in present.limits]
-    return present.under(floor_cache).of(limits)
+    bands = tuple(_rescoped(x, old, snapshot.inventory) for x in present.standby.bands)
+    return present.under(floor_cache).of(limits).standing(present.standby._replace(bands=bands))
 
 
 def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock) -> SiteSnapshot:
@@ -85,6 +90,6 @@ def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arri
     ]
 
 
-def _rescoped(limit: Limit, old: Site, inventory: Inventory) -> Limit:
+def _rescoped(limit: Scoped, old: Site, inventory: Inventory) -> Scoped:
     scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
     return replace(limit, scope=scope)

@@ -19,9 +19,9 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
 def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
     """Those that need no reading and no schedule."""
     refusals = list(_stranded(diff, ledger))
-    for name, event in ledger.open_events.items():
-        if event.request.hall not in (None, *diff.new.halls):
-            refusals.append(f"event {name!r} is for hall {event.request.hall!r}, which would go")
+    for title, hall in ledger.halls_promised():
+        if hall not in diff.new.halls:
+            refusals.append(f"{title} is for hall {hall!r}, which would go")
     return refusals
 
 
@@ -81,17 +81,18 @@ class Refusals:
         """A server that left the count and went on drawing would be sold as part of a drop."""
         diff, snapshot, schedule = self._diff, self._snapshot, self._schedule
         lit = ~snapshot.off & ~(snapshot.allocations.dead & ~snapshot.responsive)
-        for name, scope in dict.fromkeys(
-            (x.id, x.scope) for x in schedule.limits if schedule.is_near(x)
+        limits = *schedule.limits, *(band.limit for band in schedule.standby.bands)
+        for title, scope in dict.fromkeys(
+            (x.title, x.scope) for x in limits if schedule.is_near(x)
         ):
             inside = snapshot.inventory.within(scope)
             if on := self._among(diff.removed, lit & inside):
                 yield (
-                    f"event {name!r} counts the power of {some(on)}: switch each off and "
-                    "declare it dead, or wait until the event is over"
+                    f"{title} counts the power of {some(on)}: switch each off and "
+                    "declare it dead, or wait until that is over"
                 )
             if diff.altered["hall"] and scope != WHOLE_SITE:
-                yield f"no server can change halls until event {name!r} is over"
+                yield f"no server can change halls until {title} is over"
 
     def _parking(self) -> Iterator[str]:
         """A change begins a new term, which restarts the checkpoints that are under way."""

@@ -12,7 +12,7 @@ from wattlease.model.names import Spellings, stored_id
 from wattlease.model.site import Site
 
 _NAMES = ("id", "hall", "rack", "workload")
-_PARTS = ("event", "reserve", "spec")
+_PARTS = ("event", "reserve", "standing", "spec")
 _OF_EVENTS = (api.SubmitEvent, api.PreviewEvent, api.AmendEvent, api.CancelEvent)
 _OF_RESERVES = (api.BookReserve, api.PreviewReserve, api.CallReserve, api.CancelReserve)
 
@@ -26,8 +26,10 @@ def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
         ids = state.events
     elif isinstance(request, (*_OF_RESERVES, api.GetReserve)):
         ids = state.reserves
+    elif isinstance(request, api.StandingRequest):
+        ids = state.standing_limits
     elif isinstance(request, api.SetControl):
-        promises = {*state.events, *state.reserves}
+        promises = {*state.events, *state.reserves, *state.standing_limits}
         request = replace(request, breaking=tuple(stored_id(x, promises) for x in request.breaking))
     return _respelled(request, site, ids)
 

@@ -60,9 +60,9 @@ class Allocations(JobColumns):
     def check(self) -> None:
         """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
         misfits = list(self._misfits.values())
-        for name, event in self.ledger.open_events.items():
-            if event.request.hall not in (None, *self.inventory.hall_index):
-                misfits.append(f"event {name!r} uses hall {event.request.hall!r}")
+        for title, hall in self.ledger.halls_promised():
+            if hall not in self.inventory.hall_index:
+                misfits.append(f"{title} uses hall {hall!r}")
         if misfits:
             raise ValueError(
                 f"{misfits[0]}, which the site file no longer lists: put it back until that is over"

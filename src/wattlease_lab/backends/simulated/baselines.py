@@ -14,7 +14,7 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks.baseline import BASELINE_S, tolerance
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.record import DrillRecord, EventSent, FaultLine
+from wattlease_lab.record import DrillRecord, EventSent, FaultLine, LimitSent
 
 FEW_METERS_ERROR = 0.025
 """Over the root of their number. Two meters keep most of their bias, and some of their noise."""
@@ -84,6 +84,7 @@ def _stale(
 ) -> str | None:
     """A request that is shed for and then refused holds its scope too, so only the first counts."""
     first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
+    first &= all(limit.t_s >= sent.t_s for limit in record.lines(LimitSent))
     if first and spans[0][0] < sent.t_s - BASELINE_S - UNSEEN_S:
         return f"goes back to {spans[0][0]:.1f} s, though nothing was held down"
     return None

@@ -1,0 +1,79 @@
+"""What a standing limit claims of the schedule: its floor must stay within reach by its deadline.
+
+The claim is called a band, since any limit from the floor upward may be sent. The gate keeps it
+whole just as it does a reserve's. To other commitments it is an event that may hold its scope at
+the floor at any time in its period.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+from wattlease.control.limits import Limit
+from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.floors import Floor
+from wattlease.control.power.standby import Claim, Headroom
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.model.timing import Timing
+
+LEAST_SHED_S = 0.01
+
+
+def shed_s(deadline_s: float, timing: Timing) -> float:
+    """The part of a deadline that is sure to be left for shedding.
+
+    An event that a failover has delayed can be refused. A limit cannot, so the time for one is
+    always kept back.
+    """
+    return max(deadline_s - timing.failover_s, min(deadline_s, LEAST_SHED_S))
+
+
+@dataclass(frozen=True, eq=False, kw_only=True)
+class Band(Claim):
+    """One standing limit, on the leader's clock. It has one period, and sells no drop."""
+
+    scope: int
+    floor_w: float
+    ordered_w: float | None = None
+    """The mandatory limit under the floor that it has taken, if any."""
+
+    @cached_property
+    def limit(self) -> Limit:
+        [(since, until)] = self.periods
+        times = since - self.deadline_s, since, until
+        levels_w = self.floor_w, self.floor_w
+        return Limit(
+            self.id,
+            0,
+            self.scope,
+            *levels_w,
+            *times,
+            ordered_w=self.ordered_w,
+            standing=True,
+            moving=True,
+        )
+
+    def under_load(self, floor_cache: FloorCache, site_load_w: float) -> Limit:
+        """With a baseline, from which follows how much it may take from a reserve."""
+        snapshot, inventory = floor_cache.snapshot, floor_cache.snapshot.inventory
+        if self.scope == WHOLE_SITE:
+            return replace(self.limit, baseline_w=site_load_w)
+        load_w = inventory.total(snapshot.draws.running_w(inventory.peak_w), self.scope)
+        return replace(self.limit, baseline_w=load_w)
+
+    def reach(self, floor_cache: FloorCache, gentle: bool = False) -> Floor:
+        """The least that is firm by its deadline, both now and once parked jobs have come back."""
+        snapshot = floor_cache.snapshot
+        left_s = shed_s(self.deadline_s, snapshot.inventory.site.timing)
+        floors = (
+            floor_cache.floor(self.scope, near, left_s, left_s, gentle=gentle)
+            for near in (False, self.is_near(snapshot.now))
+        )
+        return max(floors, key=lambda floor: floor.power_w)
+
+    def may_pause(self, floor_cache: FloorCache) -> bool:
+        """Whether its floor takes the pausing of jobs, which then cannot save and be parked."""
+        return self.reach(floor_cache, gentle=True).power_w > self.limit.lowest_w
+
+    def room(self, floor_cache: FloorCache) -> Headroom:
+        spare_w = self.floor_w - (reach := self.reach(floor_cache)).power_w
+        return Headroom(self, reach, 0.0, spare_w, spare_w)

@@ -1,0 +1,218 @@
+"""Standing limits in the ledger, and the entries that change them.
+
+Only the latest limit is kept, with the few steps that are still owed or have yet to be judged. So
+a record is no larger after a million limits than after a thousand. Times in seconds are Unix times.
+"""
+
+from datetime import datetime
+from math import inf
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from wattlease.ledger.bookings import too_old
+from wattlease.ledger.limit_rows import LimitRow, Tiers, add_row, summarised
+from wattlease.ledger.limit_steps import OwedStep, split, with_limit
+from wattlease.model.findings import Stretch
+from wattlease.model.standing import StandingLimitRequest
+from wattlease.replication.audit import Audit, Stamp
+
+KEPT_WHOLE = 20
+"""Of the standing limits that are over, so many keep all their rows. The rest keep a summary."""
+JUDGED_AGAIN_S = 10.0
+"""The verdict on a second looks back this far at most, so steps are kept for as long."""
+
+
+class TakenLimit(Struct, frozen=True):
+    number: int
+    """Its sender's. A default has that of the limit before it, or -1."""
+    limit_w: float
+    at_s: float
+    aim_s: float
+    """When its sender wants it met."""
+    due_s: float
+    """When it is promised. That is later than `aim_s` only if it arrived late."""
+    by_default: bool = False
+
+    @property
+    def serial(self) -> int:
+        """Orders all limits: a default comes after the limit that it replaces, and before any
+        other, so it loses a race with a sender that has just come back."""
+        return 2 * self.number + self.by_default
+
+    @property
+    def step(self) -> OwedStep:
+        return OwedStep(self.due_s, self.limit_w, self.aim_s, self.serial)
+
+
+class Watch(Struct, frozen=True):
+    """How far the seconds have been judged, and what the judge needs in order to go on."""
+
+    until_s: int
+    shown_s: float = -inf
+    """The last second whose power the readings bounded, and `shown_w` that bound."""
+    shown_w: float = inf
+    excesses_w: list[tuple[float, float, float]] = []
+    """For each recent second: how far it surely was over the promise, how far it likely was, and
+    how far it likely was over the limit as it was sent."""
+
+
+class StandingRecord(Struct):
+    """An answered request. It is a commitment if it was accepted."""
+
+    request: StandingLimitRequest
+    submitted_by: str
+    start: datetime
+    accepted: bool = True
+    feasible_w: float | None = None
+    reason: str | None = None
+    cancelled_at: datetime | None = None
+    cancelled_by: str | None = None
+    latest: TakenLimit | None = None
+    set_by: str = ""
+    taken: int = 0
+    late: int = 0
+    steps: list[OwedStep] = []
+    seen_s: float = -inf
+    """When a leader last took a limit or judged its seconds."""
+    load_w: float = 0.0
+    """What its scope would then have drawn with no limit."""
+    watch: Watch | None = None
+    findings: list[Stretch] = []
+    total: LimitRow | None = None
+    rows: Tiers = []
+    closed: bool = False
+    """It is over, and its last second has been judged."""
+
+    @property
+    def end(self) -> datetime | None:
+        return self.cancelled_at or self.request.end
+
+    @property
+    def end_s(self) -> float:
+        return self.end.timestamp() if self.end else inf
+
+    @property
+    def default_s(self) -> float:
+        """When its default takes over, unless a limit comes first."""
+        latest, silence_s = self.latest, self.request.silence_s
+        if silence_s is None or (latest and latest.by_default):
+            return inf
+        return max(self.start.timestamp(), latest.at_s if latest else -inf) + silence_s
+
+    def is_live(self, at: datetime) -> bool:
+        return self.accepted and self.cancelled_at is None and at.timestamp() < self.end_s
+
+    def is_news(self, limit: TakenLimit) -> bool:
+        return self.latest is None or limit.serial > self.latest.serial
+
+    def steps_at(self, at_s: float) -> list[OwedStep]:
+        """If the calendar has been put back, the steps go back with it: what was due stays due."""
+        if (by_s := at_s - self.seen_s) >= 0:
+            return self.steps
+        return [replace(x, since_s=x.since_s + by_s, aim_s=x.aim_s + by_s) for x in self.steps]
+
+    def see(self, at_s: float, load_w: float) -> None:
+        if (latest := self.latest) and at_s < latest.at_s:
+            self.latest = replace(latest, at_s=at_s, due_s=latest.due_s + at_s - latest.at_s)
+        self.steps, self.seen_s, self.load_w = self.steps_at(at_s), at_s, load_w
+
+
+class _StandingEntry(Struct, frozen=True, tag=True):
+    id: str
+
+
+class StandingAnswered(_StandingEntry, frozen=True):
+    standing: StandingRecord
+
+
+class StandingCancelled(_StandingEntry, frozen=True):
+    pass
+
+
+class LimitTaken(_StandingEntry, frozen=True):
+    """A no-op unless it is later than the latest."""
+
+    limit: TakenLimit
+    load_w: float
+
+
+class StandingWatched(_StandingEntry, frozen=True):
+    """More seconds have been judged."""
+
+    at_s: float
+    load_w: float
+    rows: list[LimitRow]
+    watch: Watch
+    findings: list[Stretch] | None
+    """None if they have not changed."""
+    closed: bool
+
+
+StandingChange = StandingAnswered | StandingCancelled | LimitTaken | StandingWatched
+
+
+class StandingBook:
+    def __init__(self, records: dict[str, StandingRecord], audit: Audit) -> None:
+        self._records, self._audit = records, audit
+        self.open = {name: x for name, x in records.items() if x.accepted and not x.closed}
+
+    def live(self, at: datetime) -> list[StandingRecord]:
+        return [record for record in self.open.values() if record.is_live(at)]
+
+    def apply(self, change: StandingChange, stamp: Stamp) -> None:
+        match change, self.open.get(change.id):
+            case StandingAnswered(standing=standing), _ if change.id not in self._records:
+                self._answer(standing, stamp)
+            case StandingCancelled(), StandingRecord() as record if record.is_live(stamp.at):
+                record.cancelled_at, record.cancelled_by = stamp.at, stamp.actor
+                self._audit(stamp, "standing limit cancelled", change.id)
+            case LimitTaken() as taken, StandingRecord() as record if record.is_live(stamp.at):
+                self._take(record, taken, stamp)
+            case StandingWatched() as watched, StandingRecord() as record:
+                self._note(record, watched)
+
+    def _answer(self, record: StandingRecord, stamp: Stamp) -> None:
+        name = record.request.id
+        for old in too_old(self._records, stamp.at):
+            if old.request.id not in self.open:
+                del self._records[old.request.id]
+        self._records[name] = record
+        if record.accepted:
+            self.open[name] = record
+        self._audit(stamp, f"standing limit {'accepted' if record.accepted else 'refused'}", name)
+
+    def _take(self, record: StandingRecord, taken: LimitTaken, stamp: Stamp) -> None:
+        """Only a default is audited: a limit every 2 s would push all else out of that record."""
+        if not record.is_news(limit := taken.limit):
+            return
+        record.see(limit.at_s, taken.load_w)
+        record.steps = with_limit(record.steps, limit.step, limit.at_s)
+        record.latest, record.set_by = limit, stamp.actor
+        record.taken += 1
+        record.late += limit.due_s > limit.aim_s
+        if limit.by_default:
+            self._audit(stamp, "standing limit fell to its default", taken.id)
+
+    def _note(self, record: StandingRecord, watched: StandingWatched) -> None:
+        record.see(watched.at_s, watched.load_w)
+        record.watch = watched.watch
+        if watched.findings is not None:
+            record.findings = watched.findings
+        for row in watched.rows:
+            add_row(record.rows, row)
+            record.total = record.total + row if record.total else row
+        judged, later = split(record.steps, watched.watch.until_s - JUDGED_AGAIN_S)
+        record.steps = [*judged[-1:], *later]
+        if watched.closed:
+            self._close(record)
+
+    def _close(self, record: StandingRecord) -> None:
+        record.closed, record.steps, record.watch = True, [], None
+        del self.open[record.request.id]
+        over = (x for x in self._records.values() if x.closed and x.rows)
+        ranked = sorted(over, key=lambda x: x.end_s)
+        # Each closing pushes out one other, unless this one is itself among the older.
+        older = ranked[:-KEPT_WHOLE]
+        for old in (*older[-1:], *(x for x in older if x is record)):
+            old.rows = summarised(old.rows)
