@@ -33,7 +33,9 @@ _NEED_THE_LEADER = api.SubmitEvent | api.AmendEvent | api.PreviewEvent | api.Get
 
 
 def _check_supported(request: api.Request) -> None:
-    """To ignore either term would sell a megawatt twice, or refuse what may not be refused."""
+    """To ignore a term would sell a megawatt twice, or refuse what may not be refused."""
+    if isinstance(request, api.AboutSchedules):
+        raise ProblemError("invalid", "a fleet takes no schedules: send events, or ask its sites")
     terms = request.event if isinstance(request, api.SubmitEvent | api.PreviewEvent) else request
     if isinstance(terms, api.EventRequest | api.GetOffer) and terms.programme:
         raise ProblemError(

@@ -2,13 +2,14 @@
 
 from bisect import insort
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import islice
 
 import msgspec
 
 from wattlease.ledger import entries
+from wattlease.ledger.figures import figures_of
 from wattlease.ledger.records import EventRecord, attempt_key
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
@@ -18,6 +19,8 @@ KEPT_REFUSALS = 20_000
 """For each submitter, so that one client's flood cannot change the answer to another's retry."""
 KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
+KEPT_INTERVAL_TRACES = 100
+"""Schedules' intervals count apart, or two days of them would push out every other trace."""
 
 EventChange = (
     entries.EventAnswered
@@ -82,6 +85,22 @@ class EventBook:
                 self._cancel_event(change.id, record)
             case entries.EventWatched():
                 self._watch(change, record)
+
+    def apply_unaudited(self, changes: Iterable[EventChange], record: Stamp) -> None:
+        """The parts of one change to a schedule, which has a single line in the audit record."""
+        audit, self._audit = self._audit, lambda *_: None
+        for change in changes:
+            self.apply(change, record)
+        self._audit = audit
+
+    def forget(self, names: set[str]) -> None:
+        """Remove accepted events, as if they had never been asked for."""
+        for name in names:
+            del self.every[name]
+            self.open.pop(name, None)
+        if names:
+            self._accepted = [event for event in self._accepted if event.request.id not in names]
+            self._traced = [event for event in self._traced if event.request.id not in names]
 
     def _answer(self, event: EventRecord, record: Stamp) -> None:
         name = event.request.id
@@ -154,5 +173,9 @@ class EventBook:
     def _keep_trace(self, event: EventRecord) -> None:
         if event.points:
             insort(self._traced, event, key=_by_end)
-        while len(self._traced) > KEPT_TRACES:
-            drop_trace(self._traced.pop(0))
+        if event.schedule:  # A schedule's view gives the figures of all its intervals at once.
+            event.figures = figures_of(event, event.points, still_open=False)
+        alike = [each for each in self._traced if bool(each.schedule) == bool(event.schedule)]
+        for old in alike[: -(KEPT_INTERVAL_TRACES if event.schedule else KEPT_TRACES)]:
+            drop_trace(old)
+        self._traced = [each for each in self._traced if each.points]

@@ -7,7 +7,7 @@ from itertools import takewhile
 from wattlease.model.views import AuditLine, RefusalsView
 
 RECENT = timedelta(hours=1)
-_ACTIONS = ("event refused", "amendment refused")
+_ACTIONS = ("event refused", "amendment refused", "schedule refused")
 
 
 class RecentRefusals:

@@ -1,19 +1,12 @@
 """The list of servers, in CSV as a spreadsheet saves it."""
 
-import csv
-import io
-import itertools
 import re
-from collections.abc import Iterator
 from pathlib import Path
 
 from wattlease.config.sitefile.document import SiteFileError, read_text
 from wattlease.config.sitefile.servers import Block, ServerCollector
-from wattlease.model.names import composed
+from wattlease.config.sitefile.sheets import Row, likeliest_header, sheet_rows
 from wattlease.model.site import Server
-
-DELIMITERS = ",;\t|"
-MAX_TITLE_ROWS = 30
 
 _REQUIRED = ("name", "type", "hall", "rack")
 _COLUMN_HEADED = {
@@ -23,9 +16,6 @@ _COLUMN_HEADED = {
     "rack": "rack",
     "host": "host",
 }
-
-Row = tuple[int, list[str]]
-"""A line number and the cells."""
 
 
 def read_inventory(path: Path, collector: ServerCollector) -> list[Server]:
@@ -37,7 +27,7 @@ def read_inventory(path: Path, collector: ServerCollector) -> list[Server]:
     delimiter, (header_line, header) = _find_header(path, text)
     columns = _columns(header)
     servers: list[Server] = []
-    for line, cells in _rows(path, text, delimiter, strict=True):
+    for line, cells in sheet_rows(path, text, delimiter, strict=True):
         is_server = line > header_line or _names_a_server(columns, cells, collector)
         if is_server and any(cells) and cells != header:
             try:
@@ -49,34 +39,14 @@ def read_inventory(path: Path, collector: ServerCollector) -> list[Server]:
     return sorted(servers, key=lambda server: (server.hall, server.rack, server.name))
 
 
-def _rows(path: Path, text: str, delimiter: str, strict: bool = False) -> Iterator[Row]:
-    """Unless `strict`, a quote that is never closed swallows every later row."""
-    lines = io.StringIO(text, newline="")
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=strict)
-    line = 1
-    try:
-        for cells in reader:
-            yield line, [composed(cell).strip() for cell in cells]
-            line = reader.line_num + 1
-    except csv.Error as error:
-        raise SiteFileError(path, line, f"not valid CSV: {error}") from error
-
-
 def _columns(header: list[str]) -> list[str | None]:
     return [_COLUMN_HEADED.get(re.sub(r"[\W_]", "", cell).lower()) for cell in header]
 
 
 def _find_header(path: Path, text: str) -> tuple[str, Row]:
     """The row, and the delimiter, that give the most of the columns needed."""
-    candidates = (
-        (delimiter, row)
-        for delimiter in DELIMITERS
-        for row in itertools.islice(_rows(path, text, delimiter), MAX_TITLE_ROWS)
-    )
-    delimiter, (line, header) = max(
-        candidates,
-        key=lambda candidate: len(set(_columns(candidate[1][1])).intersection(_REQUIRED)),
-        default=(",", (1, [])),
+    delimiter, (line, header) = likeliest_header(
+        path, text, lambda cells: len(set(_columns(cells)).intersection(_REQUIRED))
     )
     columns = _columns(header)
     if missing := [column for column in _REQUIRED if column not in columns]:

@@ -41,6 +41,8 @@ class Need:
 
     def nests_with(self, other: "Need") -> bool:
         """Whether the jobs of one are all among the other's, so that they are parked only once."""
+        if self.floor is other.floor:  # They take their jobs from the head of one list.
+            return True
         fewer, more = sorted((x.floor.parking.heads[: x.count] for x in (self, other)), key=len)
         return bool(np.isin(fewer, more).all())
 
@@ -129,6 +131,15 @@ class SlotFinder:
         self._storing = merged((x.since, x.until) for x in taken if x.need.count)
         self._later = [x for x in taken if x.need.count and x.ready_by < x.need.limit.due]
         """The slots that have had to go before earlier windows."""
+        self._longest: dict[tuple[int, LeaseTime], Slot] = {}
+        """Of those that end together and park from one list, the longest stands for all."""
+        for slot in self._later:
+            self._note_longest(slot)
+
+    def _note_longest(self, slot: Slot) -> None:
+        key = id(slot.need.floor), slot.until
+        if slot.since <= self._longest.get(key, slot).since:
+            self._longest[key] = slot
 
     def place(self, need: Need, by: LeaseTime, *paused: list[Interval]) -> Slot:
         """It ends by `by`, and avoids the times in which its jobs may be `paused`.
@@ -139,6 +150,7 @@ class SlotFinder:
         """
         slot, storing = self._fitted(need, by, paused)
         if need.count and slot.late_s > 0:
+            self._later = [x for x in self._later if x.since < need.limit.due]
             larger = {x.count: x for x in (need.enlarged_for(x.need) for x in self._later)}
             others = (self._fitted(larger[n], by, paused) for n in sorted(larger) if n > need.count)
             slot, storing = next((x for x in others if x[0].late_s <= 0), (slot, storing))
@@ -148,6 +160,7 @@ class SlotFinder:
             self._storing = merged([*self._storing, (slot.since, slot.until)])
         if slot.ready_by < need.limit.due:
             self._later.append(slot)
+            self._note_longest(slot)
         return slot
 
     def _fitted(
@@ -180,8 +193,9 @@ class SlotFinder:
 
     def _storing_beside(self, need: Need) -> list[Interval]:
         """Less the time in which later windows park the same jobs, before this one."""
-        self._later = [x for x in self._later if x.since < need.limit.due]
-        shared = [x for x in self._later if x.until < need.limit.due and need.nests_with(x.need)]
+        due = need.limit.due
+        self._longest = {key: x for key, x in self._longest.items() if x.since < due}
+        shared = [x for x in self._longest.values() if x.until < due and need.nests_with(x.need)]
         if not shared:
             return self._storing
         spans = merged((x.since, x.until) for x in shared)

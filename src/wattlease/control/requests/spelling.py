@@ -12,7 +12,7 @@ from wattlease.model.names import Spellings, stored_id
 from wattlease.model.site import Site
 
 _NAMES = ("id", "hall", "rack", "workload")
-_PARTS = ("event", "reserve", "standing", "spec")
+_PARTS = ("event", "reserve", "standing", "schedule", "spec")
 _OF_EVENTS = (api.SubmitEvent, api.PreviewEvent, api.AmendEvent, api.CancelEvent)
 _OF_RESERVES = (api.BookReserve, api.PreviewReserve, api.CallReserve, api.CancelReserve)
 
@@ -28,6 +28,8 @@ def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
         ids = state.reserves
     elif isinstance(request, api.StandingRequest):
         ids = state.standing_limits
+    elif isinstance(request, api.AboutSchedules):
+        ids = state.schedules
     elif isinstance(request, api.SetControl):
         promises = {*state.events, *state.reserves, *state.standing_limits}
         request = replace(request, breaking=tuple(stored_id(x, promises) for x in request.breaking))

@@ -1,0 +1,179 @@
+"""A schedule's intervals, from CSV as a spreadsheet saves it."""
+
+import json
+import re
+from datetime import UTC, datetime, timedelta, tzinfo
+from decimal import Decimal
+from itertools import pairwise
+from pathlib import Path
+from typing import NamedTuple
+
+from wattlease.config import quantities
+from wattlease.config.sheet_times import has_day, read_day, read_moment
+from wattlease.config.sitefile.document import SiteFileError
+from wattlease.config.sitefile.sheets import likeliest_header, sheet_rows
+from wattlease.model.schedules import MAX_INTERVALS, ScheduleInterval
+
+MAX_FILE_BYTES = 256 << 10
+FREE = ("none", "-")
+"""In place of an amount: the row asks for nothing."""
+
+_AMOUNTS = ("limit", "drop", "baseline")
+_COLUMN_HEADED = {
+    **dict.fromkeys(("start", "starttime", "intervalstart", "periodstart", "from"), "start"),
+    **dict.fromkeys(
+        ("end", "endtime", "intervalend", "periodend", "until", "to", "finish", "stop"), "end"
+    ),
+    **dict.fromkeys(("date", "day"), "date"),
+    **dict.fromkeys(("limit", "powerlimit"), "limit"),
+    **dict.fromkeys(("drop", "reduction"), "drop"),
+    "baseline": "baseline",
+}
+_SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
+_NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
+
+
+class _Heading(NamedTuple):
+    column: str
+    unit: str
+    """Of an amount, or `UTC` for a time. It may be empty."""
+
+
+_HEADINGS = {
+    word + suffix: _Heading(column, unit)
+    for word, column in _COLUMN_HEADED.items()
+    for suffix, unit in _SUFFIXES.items()
+    if not unit or (unit != "UTC") == (column in _AMOUNTS)
+}
+
+
+class _SheetRow(NamedTuple):
+    line: int
+    start: datetime
+    end: datetime | None
+    amounts_mw: dict[str, float]
+
+
+def read_schedule(path: Path, zone: tzinfo | None = None) -> tuple[ScheduleInterval, ...]:
+    """`zone` is for times that have none. Raises `ValueError`, which names the line and cause."""
+    try:
+        with path.open("rb") as file:
+            return parse_schedule(file.read(MAX_FILE_BYTES + 1), path, zone)
+    except OSError as error:
+        raise SiteFileError(path, None, f"cannot be read: {error.strerror}") from error
+
+
+def parse_schedule(data: bytes, path: Path, zone: tzinfo | None) -> tuple[ScheduleInterval, ...]:
+    if len(data) > MAX_FILE_BYTES:
+        raise SiteFileError(path, None, f"is larger than {MAX_FILE_BYTES >> 10} KiB")
+    if data.startswith((b"PK\x03\x04", b"\xd0\xcf\x11\xe0")):
+        raise SiteFileError(path, None, "is a workbook: save its sheet as CSV")
+    text = data.decode(json.detect_encoding(data), errors="replace")
+    rows = sorted(_read_rows(path, text, zone), key=lambda row: row.start)
+    intervals = []
+    for row, end in zip(rows, _ends(path, rows), strict=True):
+        amounts_mw = (row.amounts_mw.get(name) for name in ("drop", "limit", "baseline"))
+        try:
+            if row.amounts_mw.keys() - {"baseline"}:
+                intervals.append(ScheduleInterval(row.start, end, *amounts_mw))
+        except ValueError as error:
+            raise SiteFileError(path, row.line, str(error)) from error
+    if not 0 < len(intervals) <= MAX_INTERVALS:
+        cause = f"has {len(intervals)} intervals, and a schedule takes 1 to {MAX_INTERVALS}"
+        raise SiteFileError(path, None, cause)
+    return tuple(intervals)
+
+
+def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
+    delimiter, (line, header) = likeliest_header(
+        path, text, lambda cells: sum(map(bool, _headings(cells)))
+    )
+    header_line, headings, rows = line, _headings(header), []
+    headed = max((place + 1 for place, cell in enumerate(header) if cell), default=0)
+    try:
+        _check_header(headings)
+        for line, cells in sheet_rows(path, text, delimiter, strict=True):
+            given = {x: cell for x, cell in zip(headings, cells, strict=False) if x and cell}
+            # A sheet that was sorted with its header has rows above it, where a title could be.
+            is_title = line < header_line and not any(
+                x.column in _AMOUNTS and _NUMBER.fullmatch(cell) for x, cell in given.items()
+            )
+            if any(cells) and cells != header and not is_title:
+                if any(cells[headed:]):
+                    raise ValueError("a cell has no heading: quote a number that holds a comma")
+                rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, delimiter)))
+    except SiteFileError:
+        raise
+    except ValueError as error:
+        raise SiteFileError(path, line, str(error)) from error
+    return rows
+
+
+def _headings(cells: list[str]) -> list[_Heading | None]:
+    return [_HEADINGS.get(re.sub(r"[\W_]", "", cell).lower()) for cell in cells]
+
+
+def _check_header(headings: list[_Heading | None]) -> None:
+    columns = [heading.column for heading in headings if heading]
+    if "start" not in columns or not {"limit", "drop"}.intersection(columns):
+        raise ValueError("the header must name the columns start, end, and limit_mw or drop_mw")
+    if twice := [column for column in columns if columns.count(column) > 1]:
+        raise ValueError(f"more than one column gives the {twice[0]}: keep one")
+
+
+def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, datetime | None]:
+    cells = {heading.column: cell for heading, cell in given.items()}
+    if "start" not in cells:
+        raise ValueError("the start is empty")
+    zone = UTC if any(heading.unit == "UTC" for heading in given) else zone
+    start = read_moment(cells["start"], zone, read_day(cells["date"]) if "date" in cells else None)
+    if "end" not in cells:
+        return start.astimezone(UTC), None
+    end = read_moment(cells["end"], zone or start.tzinfo, start.date())
+    if end.timestamp() <= start.timestamp() and not has_day(cells["end"]):  # It is past midnight.
+        end = read_moment(cells["end"], zone or start.tzinfo, start.date() + timedelta(days=1))
+    return start.astimezone(UTC), end.astimezone(UTC)
+
+
+def _amounts_mw(given: dict[_Heading, str], delimiter: str) -> dict[str, float]:
+    cells = {heading: cell for heading, cell in given.items() if heading.column in _AMOUNTS}
+    if all(heading.column == "baseline" for heading in cells):
+        raise ValueError("the row has no limit or drop: write `none` if it asks for nothing")
+    amounts_mw = {
+        heading.column: _megawatts(cell, heading.unit, delimiter)
+        for heading, cell in cells.items()
+        if cell.lower() not in FREE
+    }
+    if 0 in (amounts_mw.get("limit"), amounts_mw.get("baseline")):
+        raise ValueError("a limit or a baseline cannot be 0: write `none` if there is none")
+    return {column: mw for column, mw in amounts_mw.items() if mw}
+
+
+def _megawatts(cell: str, unit: str, delimiter: str) -> float:
+    """Where semicolons part the cells, either mark may be the decimal one."""
+    if (found := _NUMBER.fullmatch(cell)) is None or len(cell) > quantities.MAX_LENGTH:
+        raise ValueError(f"{cell[:40]!r} is not a power: write it like 32.5 or 32.5 MW")
+    number, marks = found["number"], "[.,]" if delimiter == ";" else ","
+    if re.fullmatch(rf"[1-9]\d?\d?{marks}\d\d\d|.*[.,].*[.,].*", number):
+        raise ValueError(
+            f"{cell!r} could have a mark for thousands: leave it out, or end the decimals with 0"
+        )
+    if not (unit := found["unit"] or unit):
+        raise ValueError(f"{cell!r} has no unit: head its column like limit_mw or limit_kw")
+    return quantities.watts(f"{Decimal(number.replace(',', '.')):f}{unit}") / 1e6
+
+
+def _ends(path: Path, rows: list[_SheetRow]) -> list[datetime]:
+    """A row with no end lasts until the next. The last is as long as the others, if they agree."""
+    ends = []
+    for row, following in pairwise(rows):
+        if following.start == row.start or following.start < (row.end or row.start):
+            raise SiteFileError(path, following.line, f"it overlaps the row on line {row.line}")
+        ends.append(row.end or following.start)
+    lengths = {end - row.start for row, end in zip(rows, ends, strict=False)}
+    for last in rows[-1:]:
+        asks = last.amounts_mw.keys() - {"baseline"}
+        if asks and last.end is None and len(lengths) != 1:
+            raise SiteFileError(path, last.line, "nothing says when this row ends: give its end")
+        ends.append(last.end or last.start + max(lengths, default=timedelta()))
+    return ends

@@ -1,0 +1,71 @@
+"""A schedule's file means the same however it was saved, or says what is wrong with it."""
+
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from wattlease.config.schedule_file import parse_schedule
+from wattlease.model.schedules import ScheduleInterval
+
+TIMES = [datetime(2030, 7, 21, 21, tzinfo=UTC) + timedelta(minutes=30 * n) for n in range(3)]
+MEANT = ScheduleInterval(*TIMES[:2], limit_mw=32.5), ScheduleInterval(*TIMES[1:], limit_mw=30)
+HEAD, SPAN = "start,end,limit_mw\n", "2030-07-21T21:00Z,2030-07-21T21:30Z"
+CLEAN = f"{HEAD}{SPAN},32.5\n2030-07-21T21:30Z,2030-07-21T22:00Z,30\n"
+OSLO = ZoneInfo("Europe/Oslo")
+
+
+def read(text, zone=OSLO):
+    return parse_schedule(text if isinstance(text, bytes) else text.encode(), Path("day.csv"), zone)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        CLEAN,
+        CLEAN.replace("32.5", "3.25E+01"),
+        CLEAN.replace(",", "\t").replace("\n", "\r\n").encode("utf-16"),
+        f"\ufeffLimits for Sunday,,\n,,\n{CLEAN},,\n",
+        "".join(sorted(CLEAN.splitlines(keepends=True))),
+        "Date;From;To;Limit (MW);Note\n21.07.2030;23:00;23:30;32,5;x\n21.07.2030;23:30;0:00;30\n",
+        "start,end,limit\n7/21/2030 11:00 PM,11:30 PM,32500 kW\n21 Jul 2030 23:30,24:00,30MW\n",
+        "Start (UTC),limit_kw\n2030-07-21 21:00:00,32500\n2030-07-21 21:30:00,30000\n",
+        f"{CLEAN}2030-07-21T22:00Z,2030-07-21T23:00Z,none\n",
+    ],
+)
+def test_each_of_these_is_the_same_schedule(text):
+    assert read(text) == MEANT
+
+
+@pytest.mark.parametrize(
+    ("text", "says"),
+    [
+        ("", ":1: the header must name"),
+        (HEAD, "has 0 intervals"),
+        (b"PK\x03\x04", "is a workbook"),
+        (b"x" * 300_000, "larger than 256 KiB"),
+        (f"{HEAD}{SPAN},32,5", ":2: a cell has no heading"),
+        (f'{HEAD}{SPAN},"32,500"', "mark for thousands"),
+        (f"{HEAD}{SPAN},", "no limit or drop"),
+        (f"{HEAD}{SPAN},0", "cannot be 0"),
+        (f"{HEAD}{SPAN},-3", "is not a power"),
+        (f"start,end,limit\n{SPAN},3", "has no unit"),
+        (f"{CLEAN}{SPAN},3", ":4: it overlaps the row on line 2"),
+        (f"{HEAD}01/07/2030 17:00,18:00,3", "the day or the month first"),
+        (f"{HEAD}17:00,18:00,3", "has no date"),
+        (f"{HEAD}2030-10-27 02:30,04:00,3", "comes twice in Europe/Oslo"),
+        (f"{HEAD}2030-07-21 17:00,2030-07-21 16:00,3", "must be after the start"),
+        (f"{HEAD}2030-07-21 17:00,,3", "when this row ends"),
+        (f"{HEAD}9999-12-31 24:00,,3", "years 2000 to 2999"),
+    ],
+    ids=lambda value: str(value)[-30:],
+)
+def test_what_could_be_misread_is_named(text, says):
+    with pytest.raises(ValueError, match=says):
+        read(text)
+
+
+def test_no_zone_is_guessed():
+    with pytest.raises(ValueError, match="has no time zone"):
+        read(CLEAN.replace("Z", ""), zone=None)
