@@ -39,7 +39,7 @@ Every failing plan of the new side is in `tests/known/plans`. Two have a likely 
 - 92100142: a leader 0.2 s into its term counts a job that has just left twice, as sent away and as stray load, probably from a lagging meter.
 - 92000271: a silent server with stray load stays in the table of loads at its peak.
 
-92000505 fails in the same way on both leaders. The rest are not traced. The old side ran 1,125 and 1,082 seeds in all, and failed nine. Eight of those now pass:
+92000505 fails in the same way on both leaders. It, 92000460 and 92100161 [were traced later](bugs/three-breaches-of-the-upper-bound.md). The rest are not traced. The old side ran 1,125 and 1,082 seeds in all, and failed nine. Eight of those now pass:
 92000192 was mended, and 92000281, 92000425, 92000682, 92000736, 92100455, 92100758 and 92101013 may only have stopped reaching their bugs.
 
 ## Two tests that the rebuild broke

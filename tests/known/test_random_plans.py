@@ -12,10 +12,7 @@ from wattlease_lab.backends.simulated.run import Run
 
 FAULTS = {
     92000062: "power rises 0.4% more than the ramp's book allows for",
-    92000460: "a hall is 0.2% over its bound",
-    92000505: "a server of a slowly swinging job is 13% over its bound",
     92100089: "power rises 12% faster than the ramp limit",
-    92100161: "the site is 4.6% over its bound",
 }
 
 

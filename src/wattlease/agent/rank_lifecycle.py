@@ -100,8 +100,9 @@ class RankLifecycle:
         self.replies.clear()
         if saved and rank and rank.token == saved.token and saved not in replies:
             replies = *replies, saved
-        if rank is not None and rank.shift_s:
-            replies = *replies, Shifted(rank.token, rank.shift_s)
+        if rank is not None and (rank.shift_s or rank.former_for_s):
+            former = rank.former_shift_s, rank.former_for_s
+            replies = *replies, Shifted(rank.token, rank.shift_s, *former)
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)

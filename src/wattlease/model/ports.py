@@ -80,6 +80,9 @@ class Rank(Struct, gc=False):
 
     shift_s: float = 0.0
     """By how much the phase of `pattern` has been shifted."""
+    former_shift_s: float = 0.0
+    former_for_s: float = 0.0
+    """For how much longer it also runs in the slices that it had before the last shift."""
 
 
 class LocalCheckpoint(Struct, frozen=True):

@@ -11,6 +11,7 @@ from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
+from wattlease.system import clock
 
 
 def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
@@ -63,6 +64,13 @@ class Instance:
         if self._slices and not self._slices.gang and self.folder.in_memory:
             self._slicing.shift(shift_s)
 
+    def _shifts_s(self, paused: bool) -> tuple[float, float, float]:
+        """Its shift, the one before, and for how much longer it runs in the slices of both."""
+        if not (paused and self._slices and (last := self._slicing.shifting()).at):
+            return 0.0, 0.0, 0.0
+        both_s = self._slices.pattern.doubled_for_s(clock.now() - last.at)
+        return last.shift_s, last.former_s, both_s
+
     def unshift(self) -> None:
         self._slicing.unshift()
 
@@ -81,7 +89,7 @@ class Instance:
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and status.waiting
-        shift_s = self._slicing.shifting().shift_s if paused and self._slices else 0.0
+        shift_s, former_shift_s, former_for_s = self._shifts_s(paused)
         return Rank(
             token=record.token,
             job=record.job,
@@ -94,6 +102,8 @@ class Instance:
             exit_code=exit_code,
             pattern=self._slices.pattern.shifted(shift_s) if self._slices else None,
             shift_s=shift_s,
+            former_shift_s=former_shift_s,
+            former_for_s=former_for_s,
             cause=folder.last_words(exit_code) if exit_code else "",
             ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,

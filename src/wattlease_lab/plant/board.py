@@ -52,7 +52,8 @@ SHIFT = 16
 """By how much the agent has shifted the pattern's phase."""
 UNSLICED = 17
 """The share of the job's draw that belongs to tenants that no pause stops."""
-REALS = 18
+FORMER_SHIFT, SHIFTED_AT = 18, 19
+REALS = 20
 
 UP, OFF, BOOTING = range(3)
 

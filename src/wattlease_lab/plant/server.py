@@ -74,7 +74,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
     board.reals[at.PERIOD][column], board.reals[at.RUN][column] = pattern.period_s, pattern.run_s
     board.reals[at.PHASE][column], board.reals[at.SHIFT][column] = pattern.phase_s, 0.0
-    board.reals[at.UNSLICED][column] = 0.0
+    board.reals[at.UNSLICED][column], board.reals[at.FORMER_SHIFT][column] = 0.0, 0.0
 
 
 class PlantServer:
@@ -174,6 +174,10 @@ class PlantServer:
         else:
             progress_s, ended, held = self._board.reals[at.LAUNCH_PROGRESS][column], 0, 0
         paused = words[at.PAUSE][column] & 1 == 1
+        pattern, reals = self._pattern(), self._board.reals
+        shift_s, former_s, both_s = reals[at.SHIFT][column], reals[at.FORMER_SHIFT][column], 0.0
+        if pattern and shift_s != former_s:
+            both_s = pattern.doubled_for_s(self._clock() - reals[at.SHIFTED_AT][column])
         return Rank(
             words[at.TOKEN][column],
             words[at.JOB][column],
@@ -184,9 +188,11 @@ class PlantServer:
             held,
             progress_s,
             ended - 1 if ended else None,
-            self._pattern(),
+            pattern,
             rehearsal=at.REHEARSALS[words[at.REHEARSAL][column]],
-            shift_s=self._board.reals[at.SHIFT][column],
+            shift_s=shift_s,
+            former_shift_s=former_s,
+            former_for_s=both_s,
         )
 
     def _pattern(self) -> Pattern | None:
@@ -245,10 +251,13 @@ class PlantServer:
     def resume(self) -> None:
         if self.paused:
             self._command(at.PAUSE, 0)
-            self.shift(0.0)
+            for row in (at.SHIFT, at.FORMER_SHIFT):
+                self._board.reals[row][self._column] = 0.0
 
     def shift(self, shift_s: float) -> None:
-        self._board.reals[at.SHIFT][self._column] = shift_s
+        reals, column = self._board.reals, self._column
+        reals[at.FORMER_SHIFT][column], reals[at.SHIFT][column] = reals[at.SHIFT][column], shift_s
+        reals[at.SHIFTED_AT][column] = self._clock()
 
     def set_tenants(self, tenants: Tenants) -> bool:
         """Tenants that are left alone draw all of their share. With none, the share is unused."""

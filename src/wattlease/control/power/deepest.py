@@ -101,7 +101,7 @@ class DeepestTerms(ServerTerms):
         """Its peak may be highest before the caps have settled, or after."""
         if not self.sliced.any():
             return 0.0
-        early = self._load.draws.pulses(self.units, self._cap_then_w, self.sliced)
+        early = self._load.draws.pulses_over_level(self.units, self._cap_then_w, self.sliced)
         return min(max(self.pulses.peak_w(), early.peak_w()), self._unsliced_w)
 
     @derived
@@ -131,8 +131,8 @@ class DeepestTerms(ServerTerms):
         if (uneven := too_uneven(pulses, pulses.ripple_w(), view.inventory.site, room_w)).any():
             paused &= ~units.servers(uneven)
             pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
-        if crossing:
-            pulses = load.draws.pulses(units, self._least_cap_w, paused & self._inside)
+        if crossing or load.draws.with_quiet_tenants is not load.draws:
+            pulses = load.draws.pulses_over_level(units, self._least_cap_w, paused & self._inside)
         return paused, pulses
 
     def _reached_w(self) -> Floats:

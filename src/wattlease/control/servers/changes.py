@@ -29,8 +29,9 @@ FAR_ABOVE = 1.05
 
 
 class Changes:
-    def __init__(self, inventory: Inventory) -> None:
-        self._inventory = inventory
+    def __init__(self, inventory: Inventory, since: float = LONG_AGO) -> None:
+        """`since` is when this leader began to watch."""
+        self._inventory, self._since = inventory, since
         self._timing = inventory.site.timing
         count = inventory.count
         self._cap_w = np.zeros(count, np.float32)
@@ -206,10 +207,17 @@ class Changes:
         self._sampled_at[fresh] = heard[fresh]
         return fresh
 
-    def prove_caps(self, servers: Ints, draw_w: Floats) -> None:
-        """A draw under the cap shows only that the job wants no more at the moment."""
+    def prove_caps(self, servers: Ints, draw_w: Floats, low_w: Floats, period_s: Floats) -> None:
+        """A reading proves a cap only if the job would not have given it with no cap.
+
+        A draw under the cap shows only that the job wants no more at the moment. So does a draw at
+        the cap, if that is also `low_w`, the bottom of the job's swing. Such a cap is proved only
+        once it has stood for the swing's whole `period_s`.
+        """
         cap_w = self._cap_w[servers]
         pinned = np.abs(draw_w - cap_w) <= cap_w * self._misread
+        outlasted = self._sampled_at[servers] > np.maximum(self.at[servers], self._since) + period_s
+        pinned &= outlasted | (np.abs(low_w - cap_w) > 2 * cap_w * self._misread)
         self.proved_cap_w[servers[pinned]] = cap_w[pinned]
 
     def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:

@@ -145,11 +145,19 @@ class Draws:
         return above_w
 
     def pulses(self, units: Groups, cap_w: Floats, paused: Mask) -> Pulses:
-        """By job: the slices of these servers under these caps."""
+        """By job: the slices of these servers under these caps, at their tallest."""
+        return self.with_quiet_tenants.pulses_over_level(units, cap_w, paused)
+
+    def pulses_over_level(self, units: Groups, cap_w: Floats, paused: Mask) -> Pulses:
+        """The slices that go with `level_w`, and so the ones to add to it for a peak.
+
+        Busy unsliced tenants raise the draw between slices, which leaves the slices less tall. A
+        taller slice would have a deeper gap after it, and that would hide the peaks of others.
+        """
         if self._stops_fully:
             return Pulses(*np.zeros((4, units.count)))
         slicing = paused & self.sliced & ~self.blind
-        return self.with_quiet_tenants._pulses(units, cap_w * slicing, slicing)
+        return self._pulses(units, cap_w * slicing, slicing)
 
     @remembered
     def _pulses(self, units: Groups, cap_w: Floats, slicing: Mask) -> Pulses:

@@ -55,7 +55,7 @@ class Knowledge(NamedTuple):
         inventory = allocations.inventory
         occupancy = Occupancy(allocations, since, calendar_s)
         paused_by = np.full(inventory.count, NEVER)
-        return cls(Changes(inventory), occupancy, Profiles(inventory), paused_by)
+        return cls(Changes(inventory, since), occupancy, Profiles(inventory), paused_by)
 
 
 class Measurements(NamedTuple):
@@ -222,7 +222,10 @@ class Estimator:
             # A low reading may be of a server that the last leader had just raised.
             steady &= mean_w > usual_w * (1 - JUST_RAISED)
         at = changes.unsampled(steady, standing.heard)
-        changes.prove_caps(at, self._server_table.readings["draw_w"][at])
+        profiles, workload = self._profiles, self._allocations.workload[at]
+        period_s = (profiles.swing_period_s * (profiles.swing > 0))[workload]
+        draw_w = self._server_table.readings["draw_w"][at]
+        changes.prove_caps(at, draw_w, models.likely.low_w[at], period_s)
         # Anywhere between what it was seen to draw and what it may, a reading shows no error.
         seen_w = (mean_w - between(mean_w, usual_w, level_w))[at]
         if (stray := self._allocations.unregistered).any():

@@ -1,17 +1,20 @@
 """How far each sliced server's phase has been shifted from the one that it was placed with.
 
-A shift lasts until the job is resumed. Every report tells of it until then, so a new leader needs
-no record of it. For a while after a shift the job runs in its former slices too.
+A shift lasts until the job is resumed, and for a while the job runs in its former slices too. Every
+report tells of both, so a new leader needs no record of them.
 """
 
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.frozen import unshare
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.tasks import Shifted
 from wattlease.model.timing import LeaseTime, Timing
 
 FIRST_FORMAT = 5
+LAST_SLICE_S = PERIOD_S
+"""The draw of a job's last former slice has died away within this."""
 
 
 class Shifts:
@@ -28,6 +31,11 @@ class Shifts:
         unshare(self, "_told_s", "_told_at")
         self._told_s[server], self._told_at[server] = reply.shift_s, heard
         self._told_any = True
+        if reply.former_for_s and self._former_until[server] < heard:  # Another leader ordered it.
+            unshare(self, "former_s", "_former_until")
+            until = heard + reply.former_for_s + LAST_SLICE_S
+            self.former_s[server], self._former_until[server] = reply.former_s, until
+            self._until = max(self._until, until)
 
     def order(self, servers: Ints, from_s: Floats, to_s: Floats, both_s: float, now: float) -> None:
         """`both_s` is for how long a job that takes this order runs in both slices."""

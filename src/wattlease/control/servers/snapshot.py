@@ -248,7 +248,7 @@ class SiteSnapshot:
         cap_w = self._pulse_cap_w if cap_w is None else cap_w
         if self.units.cross(scope):  # Such a unit may be sliced on one side and not on the other.
             paused = paused & self.inventory.within(scope)
-        pulses = self.draws.pulses(self.units, cap_w, paused)
+        pulses = self.draws.pulses_over_level(self.units, cap_w, paused)
         return pulses.ripple_w(self.units.within(scope))
 
     @derived

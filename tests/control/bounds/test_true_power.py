@@ -1,0 +1,66 @@
+"""Cases in which the true power once passed the leader's upper bound."""
+
+import numpy as np
+import pytest
+
+from tests.control.jobs.test_shared_servers import amendment, shared_site
+from tests.control.live import LiveSite
+from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.model.slices import PERIOD_S
+from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
+
+
+def test_the_bound_has_the_peak_of_slices_beside_tenants_that_are_never_sliced():
+    live = shared_site(0.0)
+    live.take_offer("all", 5, hold_s=60)
+    live.wait(8)
+    for job in by_phase(live)[:8]:
+        live.ask(amendment(live, job.id, left_alone=("service",), unsliced_share=0.5))
+    live.wait(10)
+    site = confirmed(view := live.snapshot(), view.now)[WHOLE_SITE]
+    true_w = 1e6 * live.window_mw(live.world.calendar(-PERIOD_S), live.world.calendar(0))
+    ripple_w = view.ripple_under_w(view.run, WHOLE_SITE)
+    assert site.levels_w + ripple_w.max() == pytest.approx(true_w.max(), rel=0.01)
+    assert site.levels_w + ripple_w.min() == pytest.approx(true_w.min(), rel=0.01)
+
+
+@pytest.mark.full
+def test_a_new_leader_counts_the_former_slices_of_jobs_that_the_last_one_has_just_shifted():
+    live = sliced_site(40)
+    live.take_offer("e", 2, hold_s=60)
+    live.wait(8)
+    for job in by_phase(live)[:4]:
+        live.cluster.plant.crash(live.cluster.site.index_of[job.servers[0]], live.world.now)
+    before_s, term = np.array(shifts_s(live)), live.leader.term
+    while not (shifted := np.array(shifts_s(live)) != before_s).any():
+        assert live.world.t_s < 30
+        live.wait(0.05)
+    live.cluster.leader().kill()
+    live.wait(1.5)
+    view = live.snapshot()
+    assert live.leader.term > term
+    assert np.max(view.former_slices_w(WHOLE_SITE)) >= view.pulses.height_w.max() * 0.99
+    assert view.envelope.server_table.shifts.doubled(view.now)[shifted].all()
+    live.wait(20)
+    assert np.max(live.snapshot().former_slices_w(WHOLE_SITE)) == 0
+
+
+def test_a_job_at_the_bottom_of_its_swing_does_not_prove_a_cap_at_that_level():
+    swinging = JobProfile("work", "gpu", 4600 / 0.8, 0.5, swing=0.2, swing_period_s=60)
+    jobs, physics = (
+        (JobGroup("work", 20, pausable=False),),
+        PhysicsSettings(true_cap_stuck_share=0.3),
+    )
+    live = LiveSite(20, workloads=(swinging,), jobs=jobs, physics=physics)
+    stuck, table = live.cluster.plant.stuck(), live.leader.server_table
+    live.take_offer("e", 10, hold_s=200)
+    looked_pinned = False
+    for _ in range(70):
+        live.wait(1)
+        view, lowest = live.snapshot(), table.readings["cap_w"] == 4650
+        trusted = (view.envelope.changes.proved_cap_w == 4650) & ~view.draws.capless
+        looked_pinned |= (stuck & lowest & view.verified & ~view.draws.capless).any()
+        assert not (trusted & stuck).any()
+    assert looked_pinned and trusted.any()
