@@ -49,3 +49,12 @@ So a change in how many servers are heard is now sampled too.
 
 A real-time drill's report had 6.8% of work lost, against a true 5.9%. The two agreed until a capped gang saved, and then differed by 1.9 points, which shrank slowly. That shape is a stall inside a growing mean.
 An agent looked for a save only when it read its meter, once a second, so a shorter one stayed in the speed that it reported, and the leader learned that caps cost the whole workload more. The order to save now restarts that mean.
+
+## The samples are packed too
+
+With the seconds beside the samples, a year of 480 noisy half-hour events passed the 15 MB that the ledger means for it. A closed event's samples are now packed by columns and compressed, with no loss, and that year takes 7.7 MB.
+
+| other option | why not |
+| --- | --- |
+| Leave out a sample's trailing defaults | msgspec does not, for an array in MessagePack |
+| Keep the likely power only in the samples | by estimate it saves 0.4 MB, and it ties two records together that are thinned differently |

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from wattlease.ledger import entries as e
 from wattlease.ledger.event_book import KEPT_TRACES
+from wattlease.ledger.points import points_of
 from wattlease.ledger.records import FORMAT, EventRecord, Point, State
 from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model.api import EventRequest
@@ -186,7 +187,7 @@ def year_of_events(points):
         if number in (KEPT_TRACES, 479):
             sizes.append(len(encode(ledger.state)))
     assert len(ledger.state.events) == 480
-    assert all(event.points or event.figures for event in ledger.state.events.values())
+    assert all(event.has_trace or event.figures for event in ledger.state.events.values())
     return (sizes[1] - sizes[0]) / (479 - KEPT_TRACES), sizes[1]
 
 
@@ -198,9 +199,23 @@ def test_a_year_of_events_keeps_every_answer_in_bounded_space():
 
 
 @pytest.mark.full
-def test_an_old_event_is_small_though_its_power_was_noisy():
-    bytes_an_old_event, _ = year_of_events(noisy_points())
+def test_a_year_of_events_is_small_though_its_power_was_noisy():
+    bytes_an_old_event, all_bytes = year_of_events(noisy_points())
     assert bytes_an_old_event < 1000
+    assert all_bytes < 15e6
+
+
+@pytest.mark.parametrize("count", [1, 500])
+def test_a_closed_event_gives_back_exactly_its_samples(count):
+    rng = Random(2)
+    points = [
+        Point(n + rng.random(), *(rng.random() for _ in range(3)), shared_w=rng.random())
+        for n in range(count)
+    ]
+    ledger = apply(Ledger(State()), accepted("e"))
+    apply(ledger, e.EventWatched("e", points, {}, 1.0, False, True))
+    event = decode(encode(ledger.state)).events["e"]
+    assert not event.points and points_of(event) == points
 
 
 def test_another_format_is_refused_by_name():

@@ -12,6 +12,7 @@ from wattlease.ledger import entries
 from wattlease.ledger.event_book import KEPT_TRACES
 from wattlease.ledger.figures import figures_of
 from wattlease.ledger.overlaps import Claimant, shared
+from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord, Point, StartLoad, State, Step
 from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model.api import EventRequest
@@ -102,7 +103,7 @@ def test_a_limit_claims_no_energy_for_load_that_had_gone_before_its_start():
     load = StartLoad(NOON, [Period(at(-10), NOON, 99e-6)])
     entry = watched(read(range(33), 99), start_load=load)
     event = apply(Ledger(State()), accepted(limit_mw=1e-4), entry).state.events["e"]
-    assert figures_of(event, event.points, False).delivered_mwh == pytest.approx(0, abs=1e-15)
+    assert figures_of(event, points_of(event), False).delivered_mwh == pytest.approx(0, abs=1e-15)
 
 
 def test_samples_keep_their_times_when_the_start_moves():
@@ -112,7 +113,7 @@ def test_samples_keep_their_times_when_the_start_moves():
     ledger = apply(Ledger(State()), answered, watched(before, closed=False), later, watched(after))
     event = ledger.state.events["e"]
     assert verdict(ledger) == "kept"
-    assert figures_of(event, event.points, False).time_to_target_s == 8.5
+    assert figures_of(event, points_of(event), False).time_to_target_s == 8.5
 
 
 def test_an_old_event_keeps_its_figures_when_its_trace_is_dropped():
@@ -122,7 +123,7 @@ def test_an_old_event_keeps_its_figures_when_its_trace_is_dropped():
         entry = watched(read(range(33), 99), str(day), origin=start)
         apply(ledger, accepted(str(day), start=start), entry)
     event = decode(encode(ledger.state)).events["e"]
-    assert event.points == []
+    assert points_of(event) == []
     assert event.figures.delivered_mwh == pytest.approx(101e-6 * 20 / 3600)
 
 
@@ -133,7 +134,7 @@ def test_thinning_keeps_the_energy_of_a_load_that_swings_in_step_with_it():
         points[3::4] = [replace(point, power_w=60.0) for point in points[3::4]]
         apply(ledger, watched(points, closed=False))
     event = ledger.state.events["e"]
-    assert figures_of(event, event.points, False).mean_mw == pytest.approx(88.5e-6, rel=0.002)
+    assert figures_of(event, points_of(event), False).mean_mw == pytest.approx(88.5e-6, rel=0.002)
 
 
 @pytest.mark.parametrize(

@@ -51,7 +51,7 @@ def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventReco
     """By point: the part of the drop that others claim. `events` is in order of acceptance."""
     at_s = np.array([point.offset_s for point in points]) + event.origin.timestamp()
     power_w = np.array([point.power_w for point in points])
-    traced = (it for it in events if points and it.target_w and (it.points or not it.closed))
+    traced = (it for it in events if points and it.target_w and (it.has_trace or not it.closed))
     present = {
         it.request.id: it
         for it in traced

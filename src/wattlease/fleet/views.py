@@ -5,6 +5,7 @@ from datetime import datetime
 from wattlease.fleet.state import Split
 from wattlease.ledger.event_views import event_view_at, sample_of
 from wattlease.ledger.figures import figures_of
+from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord
 from wattlease.model import views
 from wattlease.model.fleet_views import ShareView
@@ -30,11 +31,11 @@ def fleet_trace(fleet: str, event: EventRecord, split: Split, at: datetime) -> v
     view = fleet_event_view(event, at)
     return views.Trace(
         view,
-        [sample_of(event, point) for point in event.points],
+        [sample_of(event, point) for point in points_of(event)],
         costs=[],
         complete=event.closed,
         site_meter=False,
         site=fleet,
-        figures=event.figures or figures_of(event, event.points, still_open=not event.judged),
+        figures=event.figures or figures_of(event, points_of(event), still_open=not event.judged),
         shares=share_views(split),
     )

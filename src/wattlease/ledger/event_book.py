@@ -50,7 +50,7 @@ class EventBook:
         self._refused: defaultdict[str, deque[str]] = defaultdict(deque)
         for event in list(events.values()):
             self._index(event)
-        traced = (event for event in self._accepted if event.closed and event.points)
+        traced = (event for event in self._accepted if event.closed and event.has_trace)
         self._traced = sorted(traced, key=_by_end)
 
     def traced(self) -> list[EventRecord]:
@@ -171,7 +171,7 @@ class EventBook:
             self._keep_trace(event)
 
     def _keep_trace(self, event: EventRecord) -> None:
-        if event.points:
+        if event.has_trace:
             insort(self._traced, event, key=_by_end)
         if event.schedule:  # A schedule's view gives the figures of all its intervals at once.
             event.figures = figures_of(event, event.points, still_open=False)

@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
 from wattlease.ledger.figures import counted_from_w, figures_of
+from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
 from wattlease.model import api
@@ -78,7 +79,7 @@ def _hour_view(hour: Hour) -> HourView:
 
 
 def _stated(event: EventRecord) -> StatedEvent:
-    figures = event.figures or figures_of(event, event.points, still_open=not event.closed)
+    figures = event.figures or figures_of(event, points_of(event), still_open=not event.closed)
     return StatedEvent(
         id=event.request.id,
         reserve=event.reserve,
