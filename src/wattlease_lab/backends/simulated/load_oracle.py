@@ -56,7 +56,8 @@ class LoadOracle:
         self._ranks: dict[tuple[int, int], _Rank] = {}
         self._placed: set[tuple[int, int]] = set()
         """Each server, with every job that a leader has had on it."""
-        self._seen_s = -np.inf
+        self._seen_s = self._checked_s = -np.inf
+        self._idle_w: Floats | None = None
         self._terms_s: dict[int, tuple[float, float]] = {}
         """When each leader took office, and when it was last seen."""
         self.findings: list[Finding] = []
@@ -67,13 +68,19 @@ class LoadOracle:
         if snapshot.inventory.names != self._names:
             return
         self._placed.update(enumerate(snapshot.allocations.number.tolist()))
-        if now_s < self._seen_s + EVERY_S:
+        if now_s < self._checked_s + EVERY_S:
             return
+        self._checked_s, self._idle_w = now_s, snapshot.inventory.idle_w
         self._terms_s[leader.term] = now_s - (snapshot.now - leader.server_table.since), now_s
         self._follow_plant(now_s, snapshot.inventory.idle_w)
         for scope in (*range(snapshot.inventory.halls), WHOLE_SITE):
             for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
                 self.findings = self.findings or [Finding("load", f"scope {scope}: {problem}")]
+
+    def step(self, now_s: float) -> None:
+        """Follow the plant while no leader looks, or a job's end would be dated too early."""
+        if self._idle_w is not None and now_s > self._seen_s + 1.5 * EVERY_S:
+            self._follow_plant(now_s, self._idle_w)
 
     def _follow_plant(self, now_s: float, idle_w: Floats) -> None:
         before_s = self._seen_s
