@@ -42,9 +42,9 @@ def test_a_new_leader_counts_the_former_slices_of_jobs_that_the_last_one_has_jus
     view = live.snapshot()
     assert live.leader.term > term
     assert np.max(view.former_slices_w(WHOLE_SITE)) >= view.pulses.height_w.max() * 0.99
-    assert view.envelope.server_table.shifts.doubled(view.now)[shifted].all()
-    live.wait(20)
-    assert np.max(live.snapshot().former_slices_w(WHOLE_SITE)) == 0
+    shifts = view.envelope.server_table.shifts
+    assert shifts.doubled(view.now)[shifted].all()
+    assert shifts.doubled(view.now + 3 * PERIOD_S) is None
 
 
 def test_a_job_at_the_bottom_of_its_swing_does_not_prove_a_cap_at_that_level():
