@@ -201,5 +201,6 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
+- [gigawatt](gigawatt.md): 150,000 servers on real processes, across machines.
 - [command-start](command-start.md): how soon a command starts.
 - [fleet-rig](fleet-rig.md): drills and simulations of many sites, a job across machines, and the plant at 150,000 servers.
