@@ -10,6 +10,7 @@ import msgspec
 
 from wattlease.ledger import entries
 from wattlease.ledger.figures import figures_of
+from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord, attempt_key
 from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.ledger.traces import add_points, drop_trace
@@ -174,8 +175,8 @@ class EventBook:
         if event.has_trace:
             insort(self._traced, event, key=_by_end)
         if event.schedule:  # A schedule's view gives the figures of all its intervals at once.
-            event.figures = figures_of(event, event.points, still_open=False)
+            event.figures = figures_of(event, points_of(event), still_open=False)
         alike = [each for each in self._traced if bool(each.schedule) == bool(event.schedule)]
         for old in alike[: -(KEPT_INTERVAL_TRACES if event.schedule else KEPT_TRACES)]:
             drop_trace(old)
-        self._traced = [each for each in self._traced if each.points]
+        self._traced = [each for each in self._traced if each.has_trace]

@@ -52,7 +52,7 @@ class ScheduleBook:
     def _drop(self, schedule: ScheduleRecord, names: list[str], record: Stamp) -> None:
         """Intervals that never began leave no record, or each revision would leave hundreds."""
         live = [event for name in names if (event := self._events.open.get(name))]
-        untouched = (x for x in live if not x.points and record.at + UNTOUCHED < x.start)
+        untouched = (x for x in live if not x.has_trace and record.at + UNTOUCHED < x.start)
         self._events.forget({event.request.id for event in untouched})
         self._events.apply_unaudited((entries.EventCancelled(x.request.id) for x in live), record)
         schedule.events = [name for name in schedule.events if name in self._events.every]
