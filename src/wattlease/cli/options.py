@@ -90,3 +90,10 @@ def name(option: str, text: str) -> str:
 
 def fresh_id(kind: str) -> str:
     return f"{kind}-{datetime.now(UTC):%Y%m%d-%H%M%S}-{secrets.token_hex(3)}"
+
+
+def in_options(message: str, options: dict[str, str]) -> str:
+    """The API's own words, with its fields named as the options are."""
+    cause, _, place = message.partition(" - at `$.")
+    words = f"{place.rstrip('`')}: {cause.replace('`float`', 'a number')}" if place else cause
+    return re.sub(r"[a-z_.]+", lambda word: options.get(word[0], word[0]), words)

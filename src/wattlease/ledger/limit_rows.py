@@ -1,5 +1,7 @@
 """The record of a standing limit's seconds. It gets coarser with age, so its size is bounded."""
 
+from datetime import UTC, date, datetime
+from itertools import groupby
 from math import inf
 
 from msgspec import Struct
@@ -7,8 +9,6 @@ from msgspec import Struct
 TIERS = (1, 900), (60, 1440), (3600, 62 * 24), (86_400, 3660)
 """The seconds in a row, and how many such rows are kept: 15 minutes by the second, a day by the
 minute, two months by the hour, and ten years by the day."""
-LASTING_ROWS = 24
-"""Of a standing limit that ended long ago."""
 
 
 class LimitRow(Struct, frozen=True, array_like=True, gc=False):
@@ -70,7 +70,10 @@ def oldest_first(tiers: Tiers) -> list[LimitRow]:
 
 
 def summarised(tiers: Tiers) -> Tiers:
-    """The same seconds in at most `LASTING_ROWS`."""
-    rows = oldest_first(tiers)
-    each = max(-(-len(rows) // LASTING_ROWS), 1)
-    return [[sum(rows[at + 1 : at + each], rows[at]) for at in range(0, len(rows), each)]]
+    """The same seconds in one row for each month, which is what statements need."""
+    months = (list(rows) for _, rows in groupby(oldest_first(tiers), _month))
+    return [[sum(rows[1:], rows[0]) for rows in months]]
+
+
+def _month(row: LimitRow) -> date:
+    return datetime.fromtimestamp(row.since_s, UTC).date().replace(day=1)

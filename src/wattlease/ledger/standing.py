@@ -17,7 +17,7 @@ from wattlease.model.findings import Stretch
 from wattlease.model.standing import StandingLimitRequest
 from wattlease.replication.audit import Audit, Stamp
 
-KEPT_WHOLE = 20
+KEPT_WHOLE = 40
 """Of the standing limits that are over, so many keep all their rows. The rest keep a summary."""
 JUDGED_AGAIN_S = 10.0
 """The verdict on a second looks back this far at most, so steps are kept for as long."""

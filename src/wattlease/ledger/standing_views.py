@@ -1,5 +1,6 @@
 """Standing limits as clients see them, from the ledger alone."""
 
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from math import inf, isfinite
 
@@ -7,7 +8,13 @@ from wattlease.ledger.limit_rows import LimitRow, oldest_first
 from wattlease.ledger.limit_steps import split
 from wattlease.ledger.standing import StandingRecord, TakenLimit
 from wattlease.model.findings import Verdict
-from wattlease.model.standing_views import LimitSpan, LimitView, StandingLimitView, StandingState
+from wattlease.model.standing_views import (
+    LimitSpan,
+    LimitView,
+    StandingLimitView,
+    StandingState,
+    StatedLimit,
+)
 
 
 def standing_view(
@@ -65,6 +72,17 @@ def limit_view(record: StandingRecord, limit: TakenLimit) -> LimitView:
 def spans_of(record: StandingRecord, since: datetime | None) -> list[LimitSpan]:
     since_s = since.timestamp() if since else -inf
     return [_span(row) for row in oldest_first(record.rows) if row.until_s > since_s]
+
+
+def stated_limits(
+    records: Iterable[StandingRecord], since: datetime, until: datetime
+) -> Iterator[StatedLimit]:
+    """Those that stood in a month. Each row counts for the month in which it begins."""
+    since_s, until_s = since.timestamp(), until.timestamp()
+    for record in records:
+        if rows := [x for x in oldest_first(record.rows) if since_s <= x.since_s < until_s]:
+            request, month = record.request, _span(sum(rows[1:], rows[0]))
+            yield StatedLimit(request.id, request.hall, request.floor_mw, month)
 
 
 def _span(row: LimitRow) -> LimitSpan:

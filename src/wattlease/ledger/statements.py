@@ -9,6 +9,7 @@ from wattlease.ledger.figures import counted_from_w, figures_of
 from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
+from wattlease.ledger.standing_views import stated_limits
 from wattlease.model import api
 from wattlease.model.api import ProblemError
 from wattlease.model.chronicle import (
@@ -53,6 +54,7 @@ def statement(month: str, site: str, state: State, at: datetime) -> Statement:
         complete=until <= at and all(event.closed for event in accepted),
         events=events,
         reserves=reserves,
+        standing_limits=list(stated_limits(state.standing_limits.values(), since, until)),
         refused=len(asked) - len(accepted),
         watched_h=sum(hour.watched_s for hour in hours) / HOUR_S,
         consumed_mwh=sum(hour.energy_j for hour in hours) / HOUR_S / 1e6,

@@ -98,3 +98,12 @@ class LimitReport(Struct):
     standing: StandingLimitView
     spans: list[LimitSpan]
     """Oldest first. Recent ones last a second, and older ones a minute, an hour or a day."""
+
+
+class StatedLimit(Struct):
+    """A standing limit in a month's statement."""
+
+    id: str
+    hall: str | None
+    floor_mw: float
+    month: LimitSpan

@@ -19,6 +19,10 @@ class SavedReport(NamedTuple):
     kept: list[Path]
     """Earlier files that hold more than their new versions."""
 
+    def in_words(self) -> str:
+        kept = (f"kept {path}, which holds more than the cluster now gives" for path in self.kept)
+        return "\n".join([*(f"wrote {path}" for path in self.written), *kept])
+
 
 def save(parts: Mapping[str, str], path_of: Callable[[str], Path]) -> SavedReport:
     """Raises `OSError`. A part that holds less goes beside the earlier one, as `latest-PART`."""
@@ -35,6 +39,15 @@ def save(parts: Mapping[str, str], path_of: Callable[[str], Path]) -> SavedRepor
         elif part == PAGE or _rows(text):
             written.append(_replace(path_of(f"latest-{part}"), text))
     return SavedReport(written, [path_of(part) for part in parts if part in poorer])
+
+
+def save_pair(table: tuple[Path, str], page: tuple[Path, str]) -> SavedReport:
+    """Raises `OSError`. If an earlier copy of the table has more rows, it and its page stay."""
+    path, text = table
+    _require_same_site(text, path)
+    if len(_rows(text)) < len(_rows(_saved(path))):
+        return SavedReport([] if page[0].exists() else [_replace(*page)], [path])
+    return SavedReport([_replace(*table), _replace(*page)], [])
 
 
 def _measured(terms: str) -> set[str]:

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, EPOCH, OVERTIME_S, World, policy
+from tests.api.fakes import STANDING
 from wattlease.adapters.common.lost_time import AHEAD_S
 from wattlease.adapters.slurm.ports import JobStep, SlurmSilentError
 from wattlease.adapters.slurm.steps import STEP_OVERTIME_S, own_min
@@ -302,3 +303,18 @@ def test_a_raise_waits_for_a_leader_and_loans_go_on_meanwhile(world):
     world.cluster.down = False
     world.run(2)
     assert limits(world) == [12]
+
+
+@pytest.mark.parametrize(
+    ("standing", "least_min", "most_min"), [([], 60, 60), ([STANDING], 62, 65)]
+)
+def test_a_job_that_a_moving_limit_slows_briefly_again_and_again_is_lent_that_time(
+    world, standing, least_min, most_min
+):
+    world.slurm.add(1, "g1", limit_min=60)
+    world.cluster.standing_limits = standing
+    world.run(3)
+    for action in ("capped", "none") * 12:
+        world.cluster.live[0].action = action
+        world.run(10)
+    assert least_min <= limits(world)[0] <= most_min

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.events.test_reserves import book as book_reserve
-from tests.control.events.test_reserves import highest_mw
+from tests.control.events.test_reserves import highest_mw, kill_controllers
 from tests.control.live import DAY_S, LiveSite
 from wattlease.model import api
 from wattlease.model.standing import MAX_AT_ONCE, StandingLimitRequest
@@ -244,3 +244,37 @@ def test_bad_bookings_get_clear_errors(live):
     assert replace(book(live), reach_mw=None) == replace(first, reach_mw=None)
     answers = [book(live, name=f"more {number}") for number in range(MAX_AT_ONCE)]
     assert (answers[-2].result, answers[-1].code) == ("accepted", "over_limit")
+
+
+def test_relays_meet_a_limit_with_a_long_deadline_when_every_controller_is_dead(live):
+    floor = book_lowest(live, deadline_s=60) + 1e-6
+    send(live, 1, floor), live.wait(20)
+    assert live.power_mw() > 0.97 * live.load_mw
+    kill_controllers(live), live.wait(40)
+    assert highest_mw(live, 10) <= 1.03 * floor * live.load_mw
+
+
+def test_a_site_can_be_changed_under_a_limit_that_never_stops_falling(live):
+    book(live)
+    calm = []
+    for number in range(1, 6):
+        send(live, number, 1 - 0.03 * number), live.wait(1.9)
+        calm.append(live.leader.is_calm(live.cluster.leader().clock.read()))
+    assert any(calm)
+    assert live.apply(storage_gb_per_s=123).refusals == []
+    live.wait(DEADLINE_S - 1.9)
+    assert_held(live, 0.85)
+
+
+def test_a_limit_that_the_site_cannot_follow_is_at_risk_and_never_called_kept(live):
+    floor = book_lowest(live) + 1e-6
+    for server in live.cluster.servers[:7]:
+        server.kill()
+    live.wait(12)
+    assert "too low" in live.status().risks[0].why
+    assert send(live, 1, floor).result == "accepted"
+    live.wait(20)
+    assert live.power_mw() > 1.03 * floor * live.load_mw
+    assert shown(live).verdict in ("missed", "unknown") and shown(live).evidence
+    [stated] = live.ask(api.GetStatement(f"{live.world.calendar():%Y-%m}")).standing_limits
+    assert stated.month.verdict == shown(live).verdict

@@ -1,11 +1,11 @@
 """The ledger's standing limits on this leader's clock: their bands, and the limits to govern by."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.bounds.acknowledged import confirmed
-from wattlease.control.limits import EARLY_S, LINGER_S, Limit
+from wattlease.control.limits import EARLY_S, LINGER_S, Limit, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.power.bands import Band
 from wattlease.control.servers.inventory import Inventory
@@ -55,6 +55,21 @@ class MovingLimits:
             self._bands_until = min((now + HORIZON_STEP_S, *(x.limit.end for x in self.bands)))
         bands = {band.id: band for band in self.bands}
         self.limits = [x for each in live for x in self._limits(each, bands[each.request.id], now)]
+
+    def booked(self, now: LeaseTime) -> list[Limit]:
+        """What relays must shed for if every controller is lost, as they do for a booked event.
+
+        That is needed only where a deadline is so long that shedding does not begin at once. Each
+        such standing limit gives its lowest step to come, due when its first one is.
+        """
+        site, to_come = self.inventory.site, dict[str, Limit]()
+        for limit in self.limits:
+            if now < limit.due and limit.due - limit.start > lead_s(site.timing, site.ratings):
+                first = to_come.get(limit.id, limit)
+                to_come[limit.id] = replace(
+                    limit, due=first.due, target_w=min(first.target_w, limit.target_w)
+                )
+        return list(to_come.values())
 
     def band(self, record: StandingRecord, now: LeaseTime) -> Band:
         request = record.request
