@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.fleet.live import LOAD_MW, LiveFleet
 from wattlease.model import api
 from wattlease.model.calls import Call
+from wattlease.model.standing import StandingLimitRequest
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.backends.simulated.fleet.run import Restorer
@@ -27,6 +28,15 @@ def share(fleet, *holds, version=NEWEST, **fields):
 
 def hold(fleet, name="fleet:x", limit_mw=0.05):
     return fleet.request(name, hold_s=600, limit_mw=limit_mw).event
+
+
+def test_a_fleet_says_that_a_standing_limit_is_booked_at_a_site(fleet):
+    booking = api.BookStandingLimit(StandingLimitRequest("feed", LOAD_MW, 4))
+    for request in (booking, api.SetLimit("feed", 1, LOAD_MW), api.GetStandingLimit("feed")):
+        problem = fleet.ask(request)
+        assert problem.code == "invalid" and "book one at each of its sites" in problem.message
+    assert fleet.ask(api.ListStandingLimits()).total == 0
+    assert fleet.ask(booking, site=0).result == "accepted"
 
 
 def test_a_fleets_token_can_do_nothing_else_at_a_site(fleet):

@@ -132,6 +132,15 @@ def test_a_day_with_no_leader_is_one_row_and_doubts_never_push_out_a_miss():
     assert (len(view.evidence), view.evidence[0].reason) == (20, "over_limit")
 
 
+def test_it_is_not_closed_in_the_part_of_a_second_that_is_left_of_its_period():
+    fed = FedLimit()
+    end = START + timedelta(seconds=10.9)
+    fed.record.request = msgspec.structs.replace(fed.record.request, end=end)
+    fed.take(0, 50)
+    assert fed.draw(0, 10, 45).owed_mw == 50e-6
+    assert fed.draw(10, 13, 45).final
+
+
 def test_limits_leave_nothing_behind_but_the_rows_of_the_report():
     rng, fed, sizes = Random(1), FedLimit(), []
     for t_s in range(0, 4000, 2):

@@ -47,12 +47,18 @@ class StandingJudge:
 
     @property
     def is_done(self) -> bool:
+        """To close it lifts its limit, so that waits until the end is well past."""
+        return self._is_all_judged and self._at_s > self._end_s + SAMPLE_S
+
+    @property
+    def _is_all_judged(self) -> bool:
+        """A second in which it ends may hold the rise that follows, and is not judged."""
         return self.watch.until_s + SAMPLE_S > self._end_s
 
     def weigh(self, samples: Mapping[int, SampledSecond]) -> None:
         """`samples` are by the Unix time at which each begins. No earlier one can still come."""
         newest_s = max(samples, default=-inf)
-        while not self.is_done and (second := self.watch.until_s) <= newest_s:
+        while not self._is_all_judged and (second := self.watch.until_s) <= newest_s:
             if (sample := samples.get(second)) and sample.high_w < inf:
                 row = self._weigh_shown(second, sample)
             elif (bridged := self._is_bridged(second, samples)) is None:

@@ -314,7 +314,7 @@ def test_a_job_that_a_moving_limit_slows_briefly_again_and_again_is_lent_that_ti
     world.slurm.add(1, "g1", limit_min=60)
     world.cluster.standing_limits = standing
     world.run(3)
-    for action in ("capped", "none") * 12:
-        world.cluster.live[0].action = action
+    for capped in ({"g1"}, set()) * 12:
+        world.cluster.capped = capped
         world.run(10)
     assert least_min <= limits(world)[0] <= most_min

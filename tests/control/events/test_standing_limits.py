@@ -268,8 +268,7 @@ def test_a_site_can_be_changed_under_a_limit_that_never_stops_falling(live):
 
 def test_a_limit_that_the_site_cannot_follow_is_at_risk_and_never_called_kept(live):
     floor = book_lowest(live) + 1e-6
-    for server in live.cluster.servers[:7]:
-        server.kill()
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers[:7])
     live.wait(12)
     assert "too low" in live.status().risks[0].why
     assert send(live, 1, floor).result == "accepted"
