@@ -1,9 +1,11 @@
 import re
 from pathlib import Path
 
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.api.fakes import NO_LEADER
+from tests.api.fakes import NO_LEADER, STANDING, STATUS, canned
+from wattlease.model import api
 
 ALERTS = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 
@@ -42,7 +44,9 @@ def test_without_a_quorum_no_stale_figure_is_given(cluster, http):
     }
 
 
-def test_the_alerts_use_only_metrics_that_exist(http):
+def test_the_alerts_use_only_metrics_that_exist(http, cluster):
+    status = replace(STATUS, standing_limits=[STANDING])
+    cluster.answer(lambda asked: status if asked == api.GetStatus() else canned(asked))
     used = set(re.findall(r"\bwattlease_\w+", ALERTS.read_text()))
     assert used
     assert used <= {name for name, *_ in scrape(http)}

@@ -71,4 +71,5 @@ def _plot(report: LimitReport) -> dict[str, object] | None:
         | {"result": "accepted", "verdict": report.standing.verdict},
         "slack": TARGET_SLACK,
         "standing": True,
+        "nowS": until.timestamp(),  # So that no limit gets a label: there may be thousands.
     }

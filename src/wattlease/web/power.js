@@ -48,6 +48,7 @@ export class PowerPanel {
     const ownOffer = offer?.hall === scope() ? offer : null;
     // An event keeps the baseline that it was answered with, which may be the grid's own.
     const baseline = (binding ?? (hall ? ownOffer : status))?.baseline_mw;
+    const allowedMw = status.standing_limits.filter((it) => (it.request.hall ?? "") === scope()).flatMap((it) => it.owed_mw ?? []);
     this.chart.show({
       times: samples.map((sample) => sample.at),
       power: samples.map((sample) => sample.power_mw),
@@ -55,6 +56,7 @@ export class PowerPanel {
       gapS: GAP_S,
       events,
       baseline,
+      standingMw: allowedMw.length ? Math.min(...allowedMw) : null,
       from,
       to,
       nowS,
