@@ -7,7 +7,7 @@ fails if a part is missing from these lists. `Name.*` stands for a part and all 
 Logged, and so read from the ledger:
   `Memory`, in this file   the events that jobs have left or servers slept for; what was parked or
                            switched off for each; the servers that failed to power off
-  `Arrivals`               the starts that another scheduler was granted
+  `Arrivals`, `StartClaims`   the starts that another scheduler was granted
   `Quotes`                 the load from which each offer that still stands has counted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
   `MovingLimits`, `StandingLimits`, `LimitDesk`, `LimitRecorder`   standing limits, the limits

@@ -3,7 +3,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.known.marks import require
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 
 def steepest_share(limit_w):
@@ -24,3 +24,19 @@ def steepest_share(limit_w):
 @pytest.mark.virtual
 def test_the_ramp_limit_holds_beside_a_cut_off_server_whose_cap_is_stuck():
     assert max(map(steepest_share, (8_200, 11_700, 12_000, 15_000))) <= 1
+
+
+@pytest.mark.parametrize("unsure", ["of its resume", "under a new leader"])
+def test_a_cut_off_server_that_may_still_be_slicing_keeps_its_claim(unsure):
+    jobs = (JobGroup("work", 12, pause="slice"),)
+    live = LiveSite(12, jobs=jobs, physics=PhysicsSettings(cap_stuck_share=0.0))
+    end_s = live.seconds(live.take_offer("e", 2, hold_s=6).end)
+    live.wait(end_s - 0.3 - live.world.t_s)
+    cluster, sliced = live.cluster, int(live.snapshot().run.argmin())
+    cluster.network.cut[cluster.servers[sliced].name] += 1
+    if unsure == "under a new leader":
+        cluster.leader().kill()
+    live.wait(15)
+    pulse_w = np.ptp([each.site_w for each in cluster.samples[-60:]])
+    require(pulse_w > 3000, "the job is no longer sliced")
+    assert live.leader.ramp.book.standing.ripple_w >= pulse_w

@@ -15,7 +15,7 @@ from typing import Generic, Protocol, TypeVar
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import METER_SIGMAS, swing_margin_w, swing_margins_w
 from wattlease.control.bounds.cover import cover_w, unspent
-from wattlease.control.bounds.failed_caps import deviations_w, whole_failures_w
+from wattlease.control.bounds.failed_caps import RiskSums, deviations_w
 from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.bounds.terms import Losses, ServerTerms
 from wattlease.control.frozen import derived
@@ -134,7 +134,7 @@ class Bound:
         sudden_w = self._terms.sudden_failure_w(self._scope)
         if sudden_w is None and self._site.budget is not FaultBudget.WHOLE:
             return self.retried_caps_w
-        whole_w = whole_failures_w(self._terms.risks, self._scope)
+        whole_w = RiskSums.of(self._terms.risks, self._scope).whole_failures_w
         return max(self.retried_caps_w, whole_w, sudden_w or 0.0)
 
     @derived

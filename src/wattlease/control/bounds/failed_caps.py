@@ -7,6 +7,7 @@ whole of it. On a small one a single stuck cap is far more than the mean, so a s
 from collections.abc import Sequence
 from dataclasses import dataclass
 from math import exp
+from typing import NamedTuple
 
 import numpy as np
 
@@ -59,19 +60,46 @@ class CapRisk:
         return ScopeSums(self.scopes, self.variance.values * self.beyond_w.values)
 
 
+class RiskSums(NamedTuple):
+    """A scope's totals of the three figures of `CapRisk` from which its cover is worked out."""
+
+    beyond_w: float = 0.0
+    variance: float = 0.0
+    weighted_w: float = 0.0
+
+    @classmethod
+    def of(cls, risks: Sequence[CapRisk], scope: int) -> "RiskSums":
+        return cls(
+            sum(risk.beyond_w[scope] for risk in risks),
+            sum(risk.variance[scope] for risk in risks),
+            sum(risk.weighted_w[scope] for risk in risks),
+        )
+
+    def plus(self, extra_w: Floats, chance: float) -> "RiskSums":
+        """With more servers, each of which adds `extra_w` if its cap fails."""
+        beyond_w = extra_w * (1 - chance) * (chance > 0)
+        variance = beyond_w * extra_w * chance
+        more = beyond_w, variance, variance * beyond_w
+        return RiskSums(*(was + float(x.sum()) for was, x in zip(self, more, strict=True)))
+
+    @property
+    def deviations_w(self) -> float:
+        """Four standard deviations of the failures' sum."""
+        return float(chance_cover_w(self.beyond_w, self.variance))
+
+    @property
+    def whole_failures_w(self) -> float:
+        """The most failures of a typical size that are not rare."""
+        if not self.variance:
+            return 0.0
+        one_w = self.weighted_w / self.variance
+        return min(_most_failures(self.variance / one_w**2) * one_w, self.beyond_w)
+
+
 def deviations_w(risks: Sequence[CapRisk], scope: int) -> float:
-    """Four standard deviations of the failures' sum."""
+    """The commonest question, which needs only two of the sums."""
     plain_w = sum(risk.beyond_w[scope] for risk in risks)
-    return float(chance_cover_w(plain_w, sum(risk.variance[scope] for risk in risks)))
-
-
-def whole_failures_w(risks: Sequence[CapRisk], scope: int) -> float:
-    """The most failures of a typical size that are not rare."""
-    if not (variance := sum(risk.variance[scope] for risk in risks)):
-        return 0.0
-    one_w = sum(risk.weighted_w[scope] for risk in risks) / variance
-    plain_w = sum(risk.beyond_w[scope] for risk in risks)
-    return min(_most_failures(variance / one_w**2) * one_w, plain_w)
+    return RiskSums(plain_w, sum(risk.variance[scope] for risk in risks)).deviations_w
 
 
 def _most_failures(mean: float) -> int:

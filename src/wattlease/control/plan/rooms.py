@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from wattlease.control.arrays import Mask, excess
 from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.failed_caps import RiskSums
 from wattlease.control.plan.levels import REPAY_S, Levels
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import Raises
@@ -26,6 +27,10 @@ class LimitRoom(NamedTuple):
     """By how much the slices' ripple lowers the aim."""
     owed_w: float
     """What was taken from jobs beyond the plan, as cover or for a probe, and must go back."""
+    uncovered_w: float = 0.0
+    """`spare_w` before the bound's cover for failed caps, which raises make larger."""
+    cap_risk: RiskSums = RiskSums()
+    """What that cover is for now."""
 
 
 class WantedRises(NamedTuple):
@@ -43,7 +48,8 @@ class WantedRises(NamedTuple):
 
 def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:
     scope = levels.limit.scope
-    its = confirmed(view, levels.at)[scope]
+    bounds = confirmed(view, levels.at)
+    its = bounds[scope]
     bound_w = its.mean_w
     lasting_w = shed.settled_w(levels) + _awaited_w(levels, view, shed)
     room_w = min(levels.aim_w + levels.band_w - lasting_w, levels.rise_w - bound_w)
@@ -51,7 +57,9 @@ def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> Li
     room_w = min(room_w, levels.ceiling_w - bound_w - its.retried_caps_w)
     spare_w, safe_w = levels.ceiling_w - levels.band_w - bound_w, levels.top_w - bound_w
     owed_w = _owed_w(scope, view, shed, plan)
-    return LimitRoom(scope, room_w, spare_w, safe_w, levels.rippled_w, owed_w)
+    risk = RiskSums.of(bounds.terms.risks, scope)
+    uncovered_w = spare_w + its.failed_caps_w
+    return LimitRoom(scope, room_w, spare_w, safe_w, levels.rippled_w, owed_w, uncovered_w, risk)
 
 
 def may_be_over(levels: Levels, view: SiteSnapshot, shed: Shed) -> bool:

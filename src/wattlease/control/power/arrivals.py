@@ -85,9 +85,9 @@ class Arrivals:
     def has_grants(self, now: LeaseTime) -> bool:
         return bool(self._granted) and now < self._granted[-1].at + GRANTED_S
 
-    def has_inherited(self, now: LeaseTime) -> bool:
-        """Whether a start that an earlier leader granted may be yet to show."""
-        return any(x.tenants is None and now < x.at + GRANTED_S for x in self._granted)
+    def inherited(self, now: LeaseTime) -> list[Granted]:
+        """The starts that an earlier leader granted, and that may be yet to show."""
+        return [x for x in self._granted if x.tenants is None and now < x.at + GRANTED_S]
 
     def placing_in(self, snapshot: SiteSnapshot) -> list[Arrival]:
         """Our own placements that it does not yet show."""

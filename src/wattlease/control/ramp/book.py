@@ -135,6 +135,10 @@ class RampBook:
             self._add(claims.watts[:, :count].sum(axis=1), claims.earliest, claims.latest)
         return count
 
+    def enter(self, claims: RiseClaims) -> None:
+        """Book these whether or not they fit: an earlier leader has granted them."""
+        self._add(claims.watts.sum(axis=1), claims.earliest, claims.latest)
+
     def narrow(self, granted: RiseClaims, begun_by: Floats) -> None:
         """These claims' rises are now known to have begun by these times, one for each."""
         for forecast in (page.forecast for page in self._pages):

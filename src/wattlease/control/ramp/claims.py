@@ -47,6 +47,8 @@ class Course(IntEnum):
     """At any speed, within the time that a cap is rated to take."""
     TIMED_CAP = 2
     """At the same speed as every other cap of this course, since they were timed alike."""
+    UNORDERED_STEP = 3
+    """Like `STEP`, but someone else picks its moment, so its latest is as usual as its earliest."""
 
 
 class Swings(NamedTuple):
@@ -115,10 +117,11 @@ class RiseClaims:
         earliest: LeaseTime,
         latest: LeaseTime,
         priority: Priority = Priority.ORDINARY,
+        course: Course = Course.STEP,
     ) -> "RiseClaims":
         """Rises that may come all at once, such as boots."""
         watts = np.zeros((len(Course), len(each_w)))
-        watts[Course.STEP] = each_w
+        watts[course] = each_w
         return cls(cause, watts, earliest, latest, priority)
 
     def __len__(self) -> int:

@@ -26,6 +26,7 @@ from wattlease.control.ramp.queue import (
 from wattlease.control.ramp.ripple import SiteRipple, Troughs
 from wattlease.control.ramp.saves import SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
+from wattlease.control.ramp.starts import StartClaims
 from wattlease.control.ramp.strays import StraySwings
 from wattlease.control.ramp.swings import HeldSwings, awaited_writes_w, free_swings
 from wattlease.control.servers.inventory import Inventory
@@ -59,6 +60,7 @@ class RampDesk:
         self._headroom = RoomUnderLimits(inventory)
         self.strays = StraySwings(inventory, stray_step_w, book.since)
         self._saves = SaveClaims(book, inventory.count)
+        self.starts = StartClaims(book, inventory.count)
         self._troughs = Troughs(1 + self._raise_s)
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
@@ -82,6 +84,7 @@ class RampDesk:
         self._headroom.renew(wanted.rooms, snapshot.run & ~wanted.run, snapshot.now)
         swings, ripple = self._renew_standing_claims(snapshot, wanted.run)
         self._narrow_answered(snapshot)
+        self.starts.watch(snapshot)
         ceiling_w = self._saves.ceiling_w
         raises = wanted.raises[wanted.raises.cap_w <= ceiling_w[wanted.raises.servers]]
         capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
@@ -117,12 +120,10 @@ class RampDesk:
         self._headroom.spend(servers[:count], each_w[:count])
         return count
 
-    def claim_anywhere(self, rise_w: float, now: LeaseTime, within_s: float) -> bool:
+    def claim_anywhere(self, rise_w: float, snapshot: SiteSnapshot, within_s: float) -> bool:
         """The same for a start that another scheduler will place, and we will see only later."""
-        claims = RiseClaims.steps(
-            Cause.OTHER_SCHEDULER, np.array([rise_w]), now, now + self._raise_s
-        )
-        if not (self._headroom.fits_anywhere(rise_w, now) and self.book.grant(claims, now)):
+        now = snapshot.now
+        if not (self._headroom.fits_anywhere(rise_w, now) and self.starts.claim(rise_w, snapshot)):
             return False
         self._headroom.spend_anywhere(rise_w, now, now + within_s)
         return True

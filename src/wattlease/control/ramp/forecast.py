@@ -108,6 +108,7 @@ def _shares(late: int, step: int, cap: int) -> Floats:
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
     shares[Course.STEP] = 1 - np.clip(begun / max(step, 1), 0, 1)
+    shares[Course.UNORDERED_STEP] = shares[Course.STEP].max(axis=0)
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
     inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
     shares[Course.TIMED_CAP] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)

@@ -53,7 +53,7 @@ def as_claims(
     raises = releases.raises
     at, inventory = raises.servers, snapshot.inventory
     timed = inventory.timed_alike[inventory.type[at]]
-    watts = np.empty((len(Course), len(at)))
+    watts = np.zeros((len(Course), len(at)))
     watts[Course.STEP] = raises.quick_w
     watts[Course.CAP], watts[Course.TIMED_CAP] = raises.slow_w * ~timed, raises.slow_w * timed
     return RiseClaims(

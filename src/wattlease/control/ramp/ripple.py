@@ -49,12 +49,16 @@ class SiteRipple:
         """A row for each shape that it may truly have, with the slices that are not known."""
         snapshot = self._snapshot
         paused = ~((snapshot.silent & snapshot.top_run) | (~snapshot.silent & self._run))
-        all_w = _with_unheard_w(self.known_w + _unmeasured_ripple_w(snapshot, paused), snapshot)
-        if not all_w.any():
-            return all_w[None]
-        lasting_w = all_w - self.known_w + self.lasting.ripple_w()
-        former_w = snapshot.former_slices_w(WHOLE_SITE)
-        return np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
+        all_w = self.known_w + _unmeasured_ripple_w(snapshot, paused)
+        shapes_w = all_w[None]
+        if all_w.any():
+            lasting_w = all_w - self.known_w + self.lasting.ripple_w()
+            former_w = snapshot.former_slices_w(WHOLE_SITE)
+            shapes_w = np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
+        unconfirmed_w = _unconfirmed_ripple_w(snapshot, self._run)
+        return (
+            np.vstack([shapes_w, shapes_w + unconfirmed_w]) if np.any(unconfirmed_w) else shapes_w
+        )
 
     @cached_property
     def peak_w(self) -> float:
@@ -66,8 +70,7 @@ class SiteRipple:
 
         One that is `needed` goes at the best moment of the period, though it fits at none.
         """
-        snapshot = self._snapshot
-        shapes_w = np.vstack([self.shapes_w, self.shapes_w + _unconfirmed_ripple_w(snapshot)])
+        snapshot, shapes_w = self._snapshot, self.shapes_w
         if not (shapes_w.any() or self._stuck_w):
             return True
         rise_w = float(one.quick_w[0] + one.slow_w[0])
@@ -166,26 +169,20 @@ def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float
     return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
-def _with_unheard_w(ripple_w: Floats, snapshot: SiteSnapshot) -> Floats:
-    """The ripple, or what it is if the last leader sliced the servers that this one has not heard.
+def _unconfirmed_ripple_w(snapshot: SiteSnapshot, run: Mask) -> Floats | float:
+    """Of the silent servers that the bounds take to be running, and that may yet be slicing.
 
-    That counts where it would outgrow its room: their bounds take them to be running.
+    Such a server was told to slice, or may have been by an earlier leader, or was slicing when it
+    was sent a resume that it has not answered.
     """
-    unheard = snapshot.envelope.standing.doubted & snapshot.silent & snapshot.draws.sliced
-    if not (ripple_w.any() and unheard.any()):
-        return ripple_w
-    wider_w = ripple_w + _ripple_of_w(snapshot, unheard, snapshot.inventory.min_cap_w)
-    outgrown = np.ptp(wider_w) > max(float(np.ptp(ripple_w)), snapshot.slices_room_w)
-    return wider_w if outgrown else ripple_w
-
-
-def _unconfirmed_ripple_w(snapshot: SiteSnapshot) -> Floats | float:
-    """Of silent servers that count as running, and yet may have been told to slice."""
-    told = ~snapshot.run | snapshot.envelope.standing.doubted
-    unsure = snapshot.silent & snapshot.top_run & told & snapshot.allocations.pausable
+    unsure = snapshot.silent & snapshot.top_run & snapshot.draws.sliced
     if not unsure.any():
         return 0.0
-    return _ripple_of_w(snapshot, unsure, snapshot.inventory.min_cap_w)
+    unsure &= ~run | snapshot.envelope.standing.doubted | ~snapshot.running
+    unsure &= snapshot.allocations.pausable
+    measured_w = _ripple_of_w(snapshot, unsure, snapshot.inventory.min_cap_w)
+    # A job whose stop is not known is sliced only to measure that.
+    return measured_w + _unmeasured_ripple_w(snapshot, unsure & ~(run & snapshot.running))
 
 
 def _best_w(rises_w: Floats) -> float:

@@ -1,0 +1,55 @@
+"""A small site that rises to an eased limit, as each does when its fleet gives cover back."""
+
+import numpy as np
+import pytest
+
+from tests.control.live import LiveSite
+from tests.fleet.live import LiveFleet
+from tests.known.marks import require
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.plan.levels import levels
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def test_a_site_is_not_at_risk_while_it_rises_to_an_eased_limit():
+    fleet, risks = LiveFleet((1,), sizes=(40,)), []
+    answer = fleet.ask(fleet.request(limit_mw=0.09, hold_s=60), site=0)
+    require(answer.result == "accepted", answer.reason)
+    fleet.wait(14)
+    require(fleet.ask(api.AmendEvent("e", 1, limit_mw=0.18), site=0).accepted, "it was not eased")
+    for _ in range(50):
+        fleet.wait(0.1)
+        risks += fleet.ask(api.GetStatus(), site=0).risks
+    require(fleet.power_mw(answer.due, answer.end).max() < 0.18, "it passed the limit")
+    assert not risks
+
+
+def follow_easing(live, limits_mw):
+    """Ease the event `e` every 2 s. Gives the risks shown, and the steps over the ceiling."""
+    risks, overshoots = [], 0
+    for revision, limit_mw in enumerate(limits_mw, 1):
+        require(live.ask(api.AmendEvent("e", revision, limit_mw=limit_mw)).accepted, "not eased")
+        for _ in range(20):
+            live.wait(0.1)
+            risks += live.leader.governor.over
+            view = live.leader.view()
+            limit = max(live.leader.governor.planned_for, key=lambda each: each.target_w)
+            bound_w = confirmed(view, view.now)[limit.scope].mean_w
+            overshoots += bound_w > levels(limit, view).ceiling_w
+    return risks, overshoots
+
+
+@pytest.mark.parametrize(
+    ("servers", "pause", "steps"), [(12, "freeze", 2), (40, "freeze", 4), (24, "slice", 3)]
+)
+def test_no_batch_of_raises_takes_the_bound_to_where_it_is_cut_again(servers, pause, steps):
+    jobs = (JobGroup("work", servers, pause=pause),)
+    live = LiveSite(servers, jobs=jobs, layout={"ramp_mw_per_s": 0.2})
+    answer = live.event("e", 10, hold_s=60, limit_mw=0.003 * servers)
+    require(answer.result == "accepted", answer.reason)
+    live.wait(14)
+    limits_mw = np.linspace(0.003, 0.0045, steps + 1)[1:] * servers
+    assert follow_easing(live, limits_mw.tolist()) == ([], 0)
+    live.wait(10)
+    assert live.power_mw() > 0.0045 * servers - 0.006
