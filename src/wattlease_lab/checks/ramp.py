@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from wattlease.model.slices import PERIOD_S
-from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.checks.findings import CheckTerms, Finding, Gap
 from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
 POWER_BACK_S = 2.0
@@ -28,7 +28,7 @@ def steepest_rise(
     for server in {gap.server for gap in own.gaps}:
         excused_w = np.zeros_like(rise_w)
         for gap in (gap for gap in own.gaps if gap.server == server):
-            span = slice(*t_s.searchsorted([gap.t_s, gap.t_s + FIRST_BEATS_S]))
+            span = slice(*t_s.searchsorted([gap.t_s, excused_until_s(gap)]))
             excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
         rise_w -= excused_w
     for fault in record.lines(FaultLine):
@@ -37,6 +37,10 @@ def steepest_rise(
             rise_w[booting] -= own.boot_w * len(fault.names)
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
+
+
+def excused_until_s(gap: Gap) -> float:
+    return gap.t_s + gap.hidden_s + FIRST_BEATS_S
 
 
 def _rises_w(t_s: Floats, power_w: Floats) -> Floats:

@@ -10,6 +10,8 @@ from tests.control.power.test_ramp import steepest_w
 from wattlease.control.plan.gaps import unsliceable
 from wattlease.control.power.ladder import Ladder
 from wattlease.model import api
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
 from wattlease_lab.checks.ramp import FIRST_BEATS_S
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -122,3 +124,35 @@ def test_a_site_of_gangs_slices_only_as_many_as_leave_room_for_the_worst_cut():
     live.wait(25)
     assert steepest_w(live, since_s) <= 25_000
     live.assert_kept(event)
+
+
+def crash_in_slices(dark_s):
+    """A third of the site loses power. Their slices were neighbours, so the gap is a deep one."""
+    live = sliced_site(24)
+    live.take_offer("e", 2, hold_s=60)
+    live.wait(8)
+    faults = ScenarioFaults(live.cluster, DiskFaults(live.cluster, careful=True))
+    faults.strike("crash", "agent", [job.servers[0] for job in by_phase(live)[:8]], dark_s)
+    return live
+
+
+def test_a_gap_that_opens_with_no_leader_is_filled_as_soon_as_one_can_tell():
+    live = crash_in_slices(dark_s=60)
+    for controller in live.cluster.controllers:
+        controller.kill()
+    live.wait(10)
+    assert steepest_w(live, live.world.t_s - 3) > RAMP_W
+    for controller in live.cluster.controllers:
+        controller.revive()
+    while not (live.cluster.leader() and live.leader and live.leader.settled):
+        live.wait(0.05)
+    since_s = live.world.t_s + FIRST_BEATS_S
+    live.wait(15)
+    assert steepest_w(live, since_s - 1) <= RAMP_W
+
+
+def test_the_book_has_a_claim_for_the_gap_of_servers_that_may_be_booting():
+    live = crash_in_slices(dark_s=1.5)
+    live.wait(5)
+    assert live.snapshot().silent.sum() == 8
+    assert live.leader.ramp.book.standing.ripple_w >= steepest_w(live, live.world.t_s - 2.5)

@@ -55,10 +55,8 @@ class SiteRipple:
             lasting_w = all_w - self.known_w + self.lasting.ripple_w()
             former_w = snapshot.former_slices_w(WHOLE_SITE)
             shapes_w = np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
-        unconfirmed_w = _unconfirmed_ripple_w(snapshot, self._run)
-        return (
-            np.vstack([shapes_w, shapes_w + unconfirmed_w]) if np.any(unconfirmed_w) else shapes_w
-        )
+        doubts_w = [x for x in _doubts_w(snapshot, self._run) if np.any(x)]
+        return np.vstack([shapes_w, *(shapes_w + each_w for each_w in doubts_w)])
 
     @cached_property
     def peak_w(self) -> float:
@@ -169,20 +167,24 @@ def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float
     return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
 
 
-def _unconfirmed_ripple_w(snapshot: SiteSnapshot, run: Mask) -> Floats | float:
-    """Of the silent servers that the bounds take to be running, and that may yet be slicing.
+def _doubts_w(snapshot: SiteSnapshot, run: Mask) -> list[Floats]:
+    """How the ripple changes if the silent servers do not do what the bounds take them to.
 
-    Such a server was told to slice, or may have been by an earlier leader, or was slicing when it
-    was sent a resume that it has not answered.
+    One that counts as running may be slicing: it was told to, or may have been by an earlier
+    leader, or never got its resume. One that counts as slicing may have lost its job in a crash.
     """
-    unsure = snapshot.silent & snapshot.top_run & snapshot.draws.sliced
-    if not unsure.any():
-        return 0.0
-    unsure &= ~run | snapshot.envelope.standing.doubted | ~snapshot.running
-    unsure &= snapshot.allocations.pausable
-    measured_w = _ripple_of_w(snapshot, unsure, snapshot.inventory.min_cap_w)
-    # A job whose stop is not known is sliced only to measure that.
-    return measured_w + _unmeasured_ripple_w(snapshot, unsure & ~(run & snapshot.running))
+    silent = snapshot.silent & snapshot.draws.sliced
+    if not silent.any():
+        return []
+    least_w, told = snapshot.inventory.min_cap_w, ~(run & snapshot.running)
+    may_slice = silent & snapshot.top_run & snapshot.allocations.pausable
+    may_slice &= told | snapshot.envelope.standing.doubted
+    # A job whose stop is not known is sliced only to measure that, which is rare.
+    unmeasured_w = _unmeasured_ripple_w(snapshot, may_slice & told)
+    return [
+        _ripple_of_w(snapshot, may_slice, least_w) + unmeasured_w,
+        -_ripple_of_w(snapshot, silent & ~snapshot.top_run, least_w),
+    ]
 
 
 def _best_w(rises_w: Floats) -> float:

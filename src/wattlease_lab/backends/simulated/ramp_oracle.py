@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
 from wattlease_lab.checks.findings import Finding, Gap
-from wattlease_lab.checks.ramp import FIRST_BEATS_S, POWER_BACK_S
+from wattlease_lab.checks.ramp import POWER_BACK_S, excused_until_s
 from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.record import DrillRecord, FaultLine
 
@@ -52,7 +52,7 @@ class RampOracle:
         boots = [x for x in record.lines(FaultLine) if (x.kind, x.phase) == ("crash", "end")]
         for sample, rise_w, claimed_w in self._breaches:
             t_s = sample.t_s
-            pulses_w = {x.server: x.pulse_w for x in gaps if 0 <= t_s - x.t_s <= FIRST_BEATS_S}
+            pulses_w = {x.server: x.pulse_w for x in gaps if x.t_s <= t_s <= excused_until_s(x)}
             booted = sum(len(x.names) for x in boots if 0 <= t_s - x.t_s <= POWER_BACK_S)
             if rise_w > claimed_w + sum(pulses_w.values()) + booted * boot_w:
                 powers = f"power rose by {rise_w:.0f} W, and it had claims for {claimed_w:.0f} W"
