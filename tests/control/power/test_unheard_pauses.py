@@ -3,9 +3,10 @@
 import pytest
 
 from tests.control.live import LiveSite
-from tests.lab.backends.simulated.sites import GPU
+from tests.lab.backends.simulated.sites import GPU, WORK
 
 RESUME_W = GPU.min_cap_w - GPU.idle_w
+FAILED_CAP_W = WORK.busy_w - GPU.min_cap_w
 
 
 @pytest.mark.parametrize("resumed", [False, True])
@@ -14,14 +15,15 @@ def test_its_room_is_kept_either_way_and_no_more_than_that(resumed):
     answer = live.event("e", 10, hold_s=45, limit_mw=0.06)
     live.wait(14)
     cluster, view = live.cluster, live.snapshot()
-    paused = (~view.run).nonzero()[0][:1]
+    paused, running = (~view.run).nonzero()[0][:4], cluster.plant.physics.running
     if resumed:
         live.leader.server_table.order_raise(paused, view.cap_w[paused], view.now)
         live.leader.grants.flush(view.now)
-        while not cluster.plant.physics.running[paused].all():
-            live.wait(0.0001)
-    cluster.network.cut[cluster.servers[paused[0]].name] += 1
+    while len(+cluster.network.cut) < len(paused):
+        live.wait(0.00005)  # So that each is cut off before its answer has arrived.
+        for server in paused[running[paused] == resumed]:
+            cluster.network.cut[cluster.servers[server].name] = 1
     cluster.leader().kill()
     live.wait(25)
-    unused_w = (answer.target_mw - live.power_mw()) * 1e6 - RESUME_W * (not resumed)
-    assert 0 < unused_w < RESUME_W
+    unused_w = (answer.target_mw - live.power_mw()) * 1e6 - RESUME_W * (~running[paused]).sum()
+    assert 0 < unused_w < RESUME_W + 2 * FAILED_CAP_W
