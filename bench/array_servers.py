@@ -50,6 +50,7 @@ class ArrayServers:
         self._relay_named = {relay.name: relay for relay in self.relays}
         self.answers = []
         """From the stores: each with its sender."""
+        self.raises = self.expired_raises = 0
 
     def hear(self, to, message, now):
         if isinstance(message, Grant):
@@ -86,13 +87,17 @@ class ArrayServers:
         rows["stopped_s"] = np.where(rows["flags"] & leases.RUN, -1, stopped_s)
         return rows
 
-    def obey(self, servers, table, term, now):
+    def obey(self, servers, table, grant, now):
+        term = grant.term
         new = (self.rows["term"][servers] != term) | (
             self.rows["sequence"][servers] < table["sequence"]
         )
         new &= ~self.cut[servers]
         at, table, was = servers[new], table[new], self.rows[servers[new]]
-        rises = table["raise_from"] == was["version"]
+        offered = table["raise_from"] == was["version"]
+        rises = offered & (now < grant.stamp + table["raise_s"].astype(float))
+        self.raises += int(offered.sum())
+        self.expired_raises += int((offered & ~rises).sum())
         cap_w = np.where(rises, table["cap_w"], np.minimum(table["cap_w"], was["cap_w"]))
         run = table["run"] & (rises | (was["flags"] & leases.RUN != 0))
         flags = leases.LEASED | leases.RUN * run
@@ -121,18 +126,25 @@ class _Relay:
         self._own = np.array([site.relays_of(n)[0] == self.name for n in site.served_by(index)])
         self._asked = np.zeros(len(self._own), bool)
         self._term = self._table_number = 0
-        self._replies = []
+        self._replies, self._site_digest = [], site.digest
+        self.granted_until = None
 
     def hear(self, grant, now):
         agents = self._agents
+        if grant.term < self._term:
+            return
         if grant.term > self._term:
             self._term, self._table_number = grant.term, 0
+        if grant.roster:
+            self._site_digest = grant.roster.site
+        if grant.boot == RELAY_BOOT:
+            self.granted_until = max(self.granted_until or 0, grant.stamp + grant.grant_s)
         if grant.boot != RELAY_BOOT:
             self.digest_at = now
         elif grant.table is not None and grant.table_number > self._table_number:
             table = np.frombuffer(grant.table, leases.ORDER_FIELDS)
             told = self._own | table["push"]
-            agents.obey(self._servers[told], table[told], grant.term, now)
+            agents.obey(self._servers[told], table[told], grant, now)
             self._asked |= table["push"]
             self._table_number = grant.table_number
             self.digest_at = min(self.digest_at, now + agents.site.news_s)

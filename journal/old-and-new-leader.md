@@ -49,7 +49,7 @@ Both were found by bisection. Neither is mended, since a change to the leader dr
 - **Sampling level power once a second** (`183b7b7`) leaves the baseline of a read up to 1 s old. Just after a gang starts, that is 2% off. An event's own
   answer samples afresh. The likely mend is to sample in every round for as long as a step lies within the baseline.
 - **Capping a large gang while its stop is measured** (`d22293c`) leaves one scenario at 75 kW under a target of 94, where it used to come back to 90.
-  Undoing that line restores it, but the line keeps the gang's return within the ramp limit. A guess: the gang heads the queue of raises, does not fit, and holds up the rest.
+  Undoing that line restores it, but the line keeps the gang's return within the ramp limit. A guess: the gang heads the queue of raises, does not fit, and holds up the rest. ([It was not that.](what-may-follow.md))
   A checker's test showed this only by chance, since it planted a breach by adding 20 kW. It now plants one at 3.5% over the target, which is closer to the line.
 
 ## One failure of a real drill
