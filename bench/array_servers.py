@@ -20,7 +20,7 @@ SAVE_S = 1.0
 
 
 class ArrayServers:
-    def __init__(self, genesis, seed):
+    def __init__(self, genesis, seed, now=0.0):
         self.site = site = genesis.site
         self._rng = rng = np.random.default_rng(seed)
         count, kinds = len(site.servers), [site.type_named[x.type] for x in site.servers]
@@ -44,7 +44,7 @@ class ArrayServers:
         rows["want_w"] = self._jobs[0] * rng.normal(1, 0.005, count)
         rows["peak_w"], rows["watched_s"] = rows["want_w"] * (1 + self._jobs[1]), 600
         self._from_w, self._changed_at = rows["cap_w"].copy(), np.full(count, -1e9)
-        self._renews_at = rng.random(count)
+        self._renews_at = now + rng.random(count)
         self.cut = np.zeros(count, bool)
         self.relays = [_Relay(self, index, rng.random() / 4) for index in range(len(site.relays))]
         self._relay_named = {relay.name: relay for relay in self.relays}
@@ -77,7 +77,8 @@ class ArrayServers:
     def report(self, servers, asked, own, now):
         """The rows of those that are asked, or due to renew."""
         at = servers[(asked | (own & (self._renews_at[servers] <= now))) & ~self.cut[servers]]
-        self._renews_at[at] += (self._renews_at[at] <= now) * self.site.timing.renew_s
+        renew_s, late_s = self.site.timing.renew_s, now - self._renews_at[at]
+        self._renews_at[at] += (late_s >= 0) * (late_s // renew_s + 1) * renew_s
         self.rows["counter"][at] += 1
         rows, (phase_s, run_s) = self.rows[at], self._jobs[4:, at]
         noise = self._rng.normal(1, self.site.ratings.meter_noise, len(at))
@@ -159,5 +160,5 @@ class _Relay:
         self._asked[:] = False
         replies = [(server, reply) for at, server, reply in self._replies if at <= now]
         self._replies = self._replies[len(replies) :]
-        head = agents.site.digest, self._term, RELAY_BOOT, now, now + 60, self._table_number
+        head = self._site_digest, self._term, RELAY_BOOT, now, now + 60, self._table_number
         return Digest(*head, rows.tobytes(), replies, build=THIS.build)

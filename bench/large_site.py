@@ -83,7 +83,8 @@ class Floor:
     def run(self, scenario, site, folders):
         log_to(folders.log("floor"))
         raise_file_limit()
-        self._agents, self._leaders = ArrayServers(Genesis(scenario), scenario.seed), {}
+        self._agents = ArrayServers(Genesis(scenario), scenario.seed, clock.now())
+        self._leaders = {}
         uvloop.run(self._serve(site, folders))
 
     def _hear(self, name, sender, message):

@@ -34,7 +34,7 @@ Runs with those are left out of the ratios, but not of the counts. It also has t
 The counts are too small to tell the rates apart. **One kind is new:** a break of the ramp limit under new terms, which the old leader did not show in
 1,082 such runs. An earlier sample of 60 seeds had put offers under new terms at 0.94. The larger one does not bear that out.
 
-Every failing plan of the new side is in `tests/known/plans`. Two have a likely cause, from dumps of the leader's state:
+Every failing plan of the new side is now among the stored plans. Two have a likely cause, from dumps of the leader's state:
 
 - 92100142: a leader 0.2 s into its term counts a job that has just left twice, as sent away and as stray load, probably from a lagging meter.
 - 92000271: a silent server with stray load stays in the table of loads at its peak.

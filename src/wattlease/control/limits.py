@@ -50,6 +50,9 @@ class Limit:
     """It only stands for a reserve's or a standing limit's claim, and is not to be governed by."""
     notice_s: float = 0.0
     """How long before its start it was asked for."""
+    before_s: float = 0.0
+    after_s: float = 0.0
+    """How much of its window lies in the parts before it, and in those after it."""
     ordered_w: float | None = None
     """A lower level that the site tries to reach. Only `target_w` is promised."""
     promised: bool = True

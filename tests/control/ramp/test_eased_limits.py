@@ -25,6 +25,20 @@ def test_a_site_is_not_at_risk_while_it_rises_to_an_eased_limit():
     assert not risks
 
 
+def test_an_amendment_takes_away_none_of_the_slack_that_its_window_has_earned():
+    live = LiveSite()
+    require(live.event("e", 10, hold_s=60, limit_mw=0.1).result == "accepted", "it was refused")
+    live.wait(14)
+
+    def ceiling_w():
+        view = live.leader.view()
+        return min(levels(each, view).ceiling_w for each in live.leader.commitments.of("e"))
+
+    before_w = ceiling_w()
+    require(live.ask(api.AmendEvent("e", 1, limit_mw=0.1001)).accepted, "it was not eased")
+    assert ceiling_w() == pytest.approx(before_w, rel=0.002)
+
+
 def follow_easing(live, limits_mw):
     """Ease the event `e` every 2 s. Gives the risks shown, and the steps over the ceiling."""
     risks, overshoots = [], 0

@@ -58,11 +58,13 @@ def levels(
 ) -> Levels:
     """With the jobs' swings and the slices' ripple as they are now, or else as given."""
     swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
-    scope, hold_s = limit.scope, max(limit.end - limit.due, 1e-3)
+    # The mean is judged over the whole window, so an amendment starts nothing afresh.
+    scope, opened_at = limit.scope, limit.due - limit.before_s
+    hold_s = max(limit.end + limit.after_s - opened_at, 1e-3)
     meter_w = meter_margin_w(snapshot, snapshot.draws.level_w(snapshot.cap_w, snapshot.run), scope)
     swing_w = swings_within_w(snapshot, swings_w, scope)
     # A window may be cancelled at any time, so its mean is kept under the target from the start.
-    open_s = max(snapshot.now - limit.due, 0.0)
+    open_s = max(snapshot.now - opened_at, 0.0)
     lasting_w = swings_within_w(snapshot, swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
