@@ -23,6 +23,7 @@ from standin import cpu_s
 
 from wattlease.api import AsyncClient
 from wattlease.cli.site import proposal
+from wattlease.control.limits import BASELINE_S
 from wattlease.daemons.controller import run_controller
 from wattlease.ledger.state import encode
 from wattlease.model import api
@@ -48,6 +49,8 @@ STEP_S = 0.005
 DROP_SHARE, DEADLINE_S, HOLD_S = 0.35, 10, 8
 BACK_SHARE = 0.97
 PATIENCE_S = 180
+FIRST_TERM = 2
+"""The seeded log is of term 1."""
 
 
 def log_to(path):
@@ -244,9 +247,10 @@ async def measure(scenario, folders, table):
         first = await campus.until(lambda status: is_whole(status) and status.baseline_mw)
         table.add("a cold start: took", clock.now() - began, "s")
         page = asyncio.create_task(campus.show_page())
-        async with campus.phase("at rest"):
-            await asyncio.sleep(15)
-        table.add("a cold start: term", first.term)
+        table.require(first.term == FIRST_TERM, f"a cold start: term {first.term}")
+        async with campus.phase("measuring stops"):
+            await asyncio.sleep(BASELINE_S)
+            await campus.until(lambda status: status.steady)
         for step in (keep_event, change_site, restart_in_turn):
             await step(campus)
         table.require(page.cancel(), f"the page failed: {page}")
