@@ -32,6 +32,7 @@ from wattlease.model.jobs import Shard
 from wattlease.model.leases import Grant
 from wattlease.model.members import Members
 from wattlease.model.site import TARGET_SLACK
+from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.triggers import ToRelay
 from wattlease.persistence.genesis import create_logs
 from wattlease.security import credentials
@@ -135,6 +136,8 @@ class Campus:
         self.site = site = on_loopback(genesis.site)
         secrets = credentials.create(site, folders.credentials.folder, servers=False)
         state = genesis.seed(lambda *copy: Shard(*SHARD, copy[-1]), datetime.now(UTC))
+        for job in state.jobs.values():  # To measure them all would take minutes.
+            job.stop = StopMeasure()
         logs = {node.name: folders.disk(node.name) for node in site.controllers}
         create_logs(site, secrets.cluster_key().cluster_id, logs, encode(state))
         self.floor, self.processes = Floor(), {}
@@ -248,9 +251,8 @@ async def measure(scenario, folders, table):
         table.add("a cold start: took", clock.now() - began, "s")
         page = asyncio.create_task(campus.show_page())
         table.require(first.term == FIRST_TERM, f"a cold start: term {first.term}")
-        async with campus.phase("measuring stops"):
+        async with campus.phase("at rest"):
             await asyncio.sleep(BASELINE_S)
-            await campus.until(lambda status: status.steady)
         for step in (keep_event, change_site, restart_in_turn):
             await step(campus)
         table.require(page.cancel(), f"the page failed: {page}")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.audit import plant, unusual
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 
@@ -27,3 +28,14 @@ def test_its_room_is_kept_either_way_and_no_more_than_that(resumed):
     live.wait(25)
     unused_w = (answer.target_mw - live.power_mw()) * 1e6 - RESUME_W * (~running[paused]).sum()
     assert 0 < unused_w < RESUME_W + 2 * FAILED_CAP_W
+
+
+@pytest.mark.full
+@pytest.mark.virtual
+def test_power_comes_back_near_the_target_of_a_whole_offer_but_for_the_cut_off_servers(tmp_path):
+    unusual.simulate(unusual.scenario_of("limit-offer"), tmp_path)
+    lines = plant.read_lines(tmp_path / "limit-offer" / "history.jsonl")
+    target_w = plant.of_type(lines, "event_answer")[-1]["target_mw"] * 1e6
+    cut = next(each["names"] for each in plant.of_type(lines, "fault") if each["kind"] == "cut")
+    meter = plant.Meter.read(tmp_path / "limit-offer" / "meter.csv")
+    assert meter.watts()[meter.t_s >= 30][0] + len(cut) * RESUME_W > 0.94 * target_w

@@ -51,8 +51,9 @@ def test_timed_caps_return_at_four_fifths_of_the_limit_whatever_speed_they_share
 def test_no_mix_of_acknowledged_rises_passes_the_limit(seed):
     rng, recovery, now = Random(seed), Recovery(), 0.0
     shared_s = rng.choice((STEP_S, rng.uniform(0, 2.5)))
+    ordered = Course.STEP, Course.CAP, Course.TIMED_CAP
     while now < 30:
-        course, late_s = rng.choice(list(Course)), rng.choice((0, 0.1, SITE.timing.raise_s))
+        course, late_s = rng.choice(ordered), rng.choice((0, 0.1, SITE.timing.raise_s))
         takes_s = rng.choice((STEP_S, 0.2)), rng.choice((STEP_S, 2.0)), shared_s
         recovery.ask(now, rng.choice((20, 2000)), course, late_s, takes_s[course])
         now += rng.uniform(0.05, 0.5)
