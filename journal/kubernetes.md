@@ -38,7 +38,24 @@ It is opened in two steps: the adapter first reports it open, and opens it only 
 
 A start that shares a server used to be judged as if it cost the largest gang all its slices, which would let few pods in under any deep event. A pod is now asked for by its share of a server, spread thinly over all sliced servers, since that costs most.
 
+## Deleted pods
+
+At first a deleted pod was thawed, because its save comes first, and offers set 5% aside for that. In the simulator, thawing a third of a site's pods missed an event that had taken the whole offer.
+Two promises met here: the grid's, and the pod's time to save. Kubernetes lets nobody lengthen the grace period of a pod that exists.
+
+| option | |
+| --- | --- |
+| Set the largest gang aside in each offer | Two deletions, or `kubectl delete jobs --all`, still miss the event. A site with one large gang offers little. |
+| Thaw only when the leader finds room | With the whole offer taken there is none, and the save is cut short. |
+| Refuse every deletion in an event | A reserve keeps the gate closed for weeks. |
+| **Lend the time when the pod is created, and never thaw for a deletion** | Chosen. It holds for any number of deletions, with every daemon of ours dead. |
+
+It costs two things. A pod that ignores `SIGTERM` takes 124 s to go, not 30. The adapter could shorten that again outside events, but only with the right to delete pods, which it is better without.
+And pods from before the policy are only capped, until they are annotated or replaced.
+
+The same miss had three more ways in, all from reading the code. A gang whose peer has gone becomes unready, or crashes and restarts, and both thawed it. Now only a restart that a probe times is thawed,
+and a gang with such a probe is never counted on for slices. And a pod that is deleted by force vanishes from the API server while it still runs, so a slicer keeps hold of its cgroup.
+
 ## Left open
 
 Pods that were already waiting for a node when the gate closed start unasked. Holding them needs a taint, with a right to patch nodes, and would hold other namespaces' pods too.
-A deleted pod is thawed with no grant, because its save comes first. Offers set 5% aside for that, which is a guess, and a large gang's deletion is more.

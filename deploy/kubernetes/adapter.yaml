@@ -17,6 +17,7 @@ metadata:
   annotations: {kubernetes.io/service-account.name: adapter}
 ---
 # The gate is closed to the namespaces that the adapter lists here, under `namespaces`.
+# Under `least-run.NAMESPACE` it says how deep that namespace's slices go, for grace.yaml.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: gate, namespace: wattlease}

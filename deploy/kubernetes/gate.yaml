@@ -61,7 +61,7 @@ spec:
         || !oldObject.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
     - message: a promise to the grid counts on how this pod may be paused
       expression: >-
-        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s'].all(key,
+        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s'].all(key,
         object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
 ---
 apiVersion: admissionregistration.k8s.io/v1

@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 _SUFFIXES = {"n": 1e-9, "u": 1e-6, "m": 1e-3, "k": 1e3, "M": 1e6, "Ki": 2**10, "Mi": 2**20}
 
@@ -29,6 +29,7 @@ class Metadata(_Fields, frozen=True):
     resource_version: str = ""
     creation_timestamp: str | None = None
     deletion_timestamp: str | None = None
+    deletion_grace_period_seconds: int | None = None
     labels: dict[str, str] = {}
     annotations: dict[str, str] = {}
     owner_references: tuple[OwnerReference, ...] = ()
@@ -70,6 +71,7 @@ class PodSpec(_Fields, frozen=True):
     containers: tuple[PodContainer, ...] = ()
     init_containers: tuple[PodContainer, ...] = ()
     active_deadline_seconds: int | None = None
+    termination_grace_period_seconds: int = 30
     priority_class_name: str = ""
     scheduling_gates: tuple[SchedulingGate, ...] = ()
 
@@ -80,14 +82,16 @@ class RunningState(_Fields, frozen=True):
 
 class ContainerState(_Fields, frozen=True):
     running: RunningState | None = None
+    terminated: Present | None = None
 
 
-class ContainerStatus(_Fields, frozen=True, rename={"container_id": "containerID"}):
+class ContainerStatus(_Fields, frozen=True):
     name: str
-    container_id: str = ""
+    container_id: str = field(default="", name="containerID")
     ready: bool = False
     started: bool | None = None
     state: ContainerState = ContainerState()
+    last_state: ContainerState = ContainerState()
 
 
 class PodCondition(_Fields, frozen=True):

@@ -3,7 +3,7 @@
 import math
 import zlib
 
-from wattlease.kube.objects import ContainerProbe, Pod
+from wattlease.kube.objects import ContainerProbe, ContainerStatus, Pod, PodCondition, PodContainer
 from wattlease.model.slices import Pattern
 
 PREFIX = "kubernetes:"
@@ -23,6 +23,11 @@ NO_GANG = "none"
 GANG_CHARS = 100
 ANSWER_S = 1.0
 """The running time that a probe is taken to need: all of Kubernetes' default timeout."""
+GRACE_KEY = f"{OUR_KEYS}grace-s"
+"""The running time that a pod needs to end in. An admission policy moves a new pod's grace period
+to this annotation, and gives it one that is long enough for as much running time in slices."""
+AT_ONCE_S = 1
+"""A grace period of no more than this is how Kubernetes is told not to wait for a save."""
 
 
 def gang_of(pod: Pod) -> str:
@@ -56,11 +61,27 @@ def objection(pod: Pod, pattern: Pattern) -> str | None:
         return "its own activeDeadlineSeconds cannot be raised"
     if not _annotations_allow(pod.metadata.annotations, pattern):
         return "its annotations do not allow these slices"
+    if AT_ONCE_S < _grace_s(pod) < (needed_s := least_grace_s(pod, pattern)):
+        return f"to save in slices when it is deleted, it needs a grace period of {needed_s} s"
     for container, _ in pod.lasting:
         for probe in filter(None, (container.liveness_probe, container.readiness_probe)):
             if probe.timeout_seconds < (needed_s := least_timeout_s(probe, pattern)):
                 return f"a probe of {container.name} needs timeoutSeconds: {needed_s}"
     return None
+
+
+def _grace_s(pod: Pod) -> int:
+    """Whoever deletes a pod can name another period than its own."""
+    given_s = pod.metadata.deletion_grace_period_seconds
+    return pod.spec.termination_grace_period_seconds if given_s is None else given_s
+
+
+def least_grace_s(pod: Pod, pattern: Pattern) -> int:
+    """The grace period that gives it its time to save, even if it is deleted as a stall begins."""
+    said = pod.metadata.annotations.get(GRACE_KEY, "")
+    readable = said.isascii() and said.isdigit() and len(said) < 10
+    saving_s = int(said) if readable else pod.spec.termination_grace_period_seconds
+    return math.ceil(saving_s / pattern.duty + pattern.period_s - pattern.run_s)
 
 
 def least_timeout_s(probe: ContainerProbe, pattern: Pattern) -> int:
@@ -82,25 +103,43 @@ def _annotations_allow(annotations: dict[str, str], pattern: Pattern) -> bool:
     return gentle and annotations.get(f"{OUR_KEYS}pause", "slice") in ("slice", "freeze")
 
 
-def is_ending(pod: Pod) -> bool:
-    """Its grace period is running, or is about to."""
-    evicted = any(
-        x.type == "DisruptionTarget" and x.status == "True" for x in pod.status.conditions
-    )
-    return evicted or pod.metadata.deletion_timestamp is not None
+def starts_against_a_probe(pod: Pod) -> bool:
+    """Whether a container of its, if it restarted now, would be killed for starting too slowly."""
+    probed = any(x.startup_probe or x.liveness_probe for x, _ in pod.lasting)
+    return probed and pod.metadata.deletion_timestamp is None
 
 
 def steady_from(pod: Pod) -> float:
-    """The Unix time from which it is neither starting nor ending. Infinite if that is not in sight.
+    """The Unix time from which it may be sliced. Infinite if that is not in sight.
+
+    Offers count on its slices, so they end only where a clock runs that nobody can put back.
+    A deletion is no such case: its grace period was lengthened when it was created.
+    """
+    if _is_ended_by_its_kubelet(pod):
+        return math.inf
+    if pod.metadata.deletion_timestamp is not None:
+        return 0.0
+    return max((_started_by(*each) for each in pod.lasting), default=0.0)
+
+
+def _is_ended_by_its_kubelet(pod: Pod) -> bool:
+    """A node that is short of memory, or shutting down, gives a grace period of its own."""
+    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
+    return ended in pod.status.conditions
+
+
+def _started_by(container: PodContainer, status: ContainerStatus) -> float:
+    """A first start is granted at full speed. A restart needs that only if a probe times it.
 
     A liveness probe with no startup probe gives a container a fixed time to start in.
     """
-    since = math.inf if is_ending(pod) else 0.0
-    for container, status in pod.lasting:
-        running, probe = status.state.running, container.liveness_probe
-        if not (running and running.started_at and status.started and status.ready):
-            return math.inf
-        if probe and not container.startup_probe:
-            start_s = probe.initial_delay_seconds + probe.period_seconds * probe.failure_threshold
-            since = max(since, running.started_at.timestamp() + start_s)
-    return since
+    running, probe = status.state.running, container.liveness_probe
+    if not (probe or container.startup_probe):
+        has_run = status.started or status.state.terminated or status.last_state.terminated
+        return 0.0 if has_run else math.inf
+    if not (running and running.started_at and status.started):
+        return math.inf
+    if container.startup_probe or not probe:
+        return 0.0
+    start_s = probe.initial_delay_seconds + probe.period_seconds * probe.failure_threshold
+    return running.started_at.timestamp() + start_s

@@ -1,7 +1,7 @@
 """How a slicer stops and continues pods.
 
-Each slicer watches the node's pods by itself. So a pod that is deleted gets all of its grace
-period at full speed, even if the adapter, the leader and the agent are dead.
+Each slicer watches the node's pods by itself. So a container that restarts against a probe does so
+at full speed, even if the adapter, the leader and the agent are dead.
 """
 
 import os
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from wattlease.kube.client import LIVE_PODS, KubeApi, KubeRefusalError, Mirror
 from wattlease.kube.objects import Pod
-from wattlease.kube.pods import gang_of, objection, steady_from
+from wattlease.kube.pods import gang_of, objection, starts_against_a_probe, steady_from
 from wattlease.model.slices import Pattern
 from wattlease.runner.folders import RankFolder
 from wattlease.runner.groups import set_frozen
@@ -30,14 +30,15 @@ class PodBrake:
         self._may_be_frozen = True
         """At first, an earlier slicer may have left them so."""
         self._complaint = ""
+        self._chosen: set[str] = set()
 
     def hold(self, stopped: bool, paused: bool) -> bool:
         if not (paused or self._may_be_frozen):
             return False
         cgroups = self._pods.cgroups()
-        chosen = self._sliceable(cgroups) if paused else set()
+        chosen = self._chosen = self._sliceable(cgroups) if paused else set()
         # A slicer that has just started knows of no pod, and must not undo its twin's stop.
-        if not stopped or self._mirror.items():
+        if not stopped or chosen or self._mirror.items():
             for uid, path in cgroups.items():
                 set_frozen(path, "1" if stopped and uid in chosen else "0")
         self._may_be_frozen = stopped
@@ -53,14 +54,21 @@ class PodBrake:
         tenants, fault, now = self._folder.read_tenants(), self._mirror.fault, time.time()
         if tenants is None or (isinstance(fault, KubeRefusalError) and fault.status in (401, 403)):
             return set()
-        return {
+        pods = self._mirror.items()
+        # A pod that is deleted by force runs on for a moment after the API server has forgotten it.
+        forgotten = (self._chosen & cgroups.keys()) - {pod.metadata.uid for pod in pods}
+        return forgotten | {
             pod.metadata.uid
-            for pod in self._mirror.items()
-            if pod.metadata.namespace in tenants.sliced
+            for pod in pods
+            if pod.metadata.uid in cgroups
+            and pod.metadata.namespace in tenants.sliced
             and gang_of(pod) not in tenants.left_alone
             and steady_from(pod) <= now
             and objection(pod, self._pattern) is None
-            and _has_its_containers(pod, cgroups.get(pod.metadata.uid))
+            and (
+                not starts_against_a_probe(pod)
+                or _has_its_containers(pod, cgroups.get(pod.metadata.uid))
+            )
         }
 
     def _complain(self, cgroups: dict[str, Path]) -> None:

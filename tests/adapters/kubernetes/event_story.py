@@ -148,6 +148,7 @@ class EventStory:
             replicated("DaemonSet", "daemon", spec("sleep 9999")),
             pod("exec", spec("sleep 9999", {"livenessProbe": command | {"periodSeconds": 5}})),
             pod("saver", spec(saver, terminationGracePeriodSeconds=20, nodeName=NODES[0])),
+            pod("restarter", spec("until rm restart 2>/dev/null; do sleep 0.5; done")),
             self._slow_starter("crasher", "until rm crash 2>/dev/null; do sleep 0.5; done"),
         ):
             create(manifest)
@@ -200,7 +201,11 @@ class EventStory:
         procfs.send(self._slicers(NODES[0])[:1], signal.SIGKILL)
         kubectl("delete", "pod/saver", "--wait=false")
         (self.folder / "crash").touch()
-        self._come_and_go(range(3, 6))
+        (self.folder / "restart").touch()
+        self._come_and_go(range(3, 4))
+        looks = self._frozen_looks[self._uids["saver"]]
+        self._come_and_go(range(4, 6))
+        self.saved_in_slices = self._frozen_looks[self._uids["saver"]] > looks
         self.box.end_fault("kill", NODES[0])
         self._come_and_go(range(6, 14))
         self.sliced_steps = self.gang_steps() - first_step

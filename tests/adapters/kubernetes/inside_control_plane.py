@@ -85,6 +85,55 @@ def gated_pods():
     return sum(bool(gates(each)) for each in get("pods")["items"])
 
 
+def refusal(*words):
+    try:
+        kubectl(*words, "--dry-run=server")
+    except PermissionError as error:
+        return str(error)
+
+
+def grace_of_a_new_pod(asked_s, *options, **annotations):
+    new = pod("trial", pod_spec(SLEEP, terminationGracePeriodSeconds=asked_s))
+    notes = {f"wattlease/{key.replace('_', '-')}": x for key, x in annotations.items()}
+    new["metadata"] |= {"annotations": notes} if notes else {}
+    made = create(new, "--dry-run=server", *options)
+    own_s = made["metadata"].get("annotations", {}).get("wattlease/grace-s")
+    return made["spec"]["terminationGracePeriodSeconds"], own_s
+
+
+def test_a_new_pod_that_may_be_sliced_has_its_grace_period_lengthened(rig):
+    rig.until(lambda: grace_of_a_new_pod(None) == (124, "30"))
+    assert grace_of_a_new_pod(10, least_run="0.5") == (24, "10")
+    assert grace_of_a_new_pod(10, least_run=".1") == (104, "10")
+    for unreadable in ("half", "0", "0.0", ""):
+        assert grace_of_a_new_pod(10, least_run=unreadable) == (44, "10")
+    assert grace_of_a_new_pod(60, grace_s="5") == (60, "5")
+    assert grace_of_a_new_pod(10, pause="never") == (10, None)
+    assert grace_of_a_new_pod(10, "--namespace=default") == (10, None)
+    assert grace_of_a_new_pod(0) == (0, None)
+
+
+def test_while_the_gate_is_closed_no_deletion_may_cut_a_sliced_pods_save_short(rig):
+    rig.until(lambda: grace_of_a_new_pod(30)[1])
+    create(pod("saver", pod_spec(SLEEP, terminationGracePeriodSeconds=30, nodeName="g1")))
+
+    def eviction_refusal(**options):
+        asked = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "saver"}}
+        path = "/api/v1/namespaces/batch/pods/saver/eviction?dryRun=All"
+        try:
+            kubectl("create", f"--raw={path}", "-f-", given=asked | {"deleteOptions": options})
+        except PermissionError as error:
+            return str(error)
+
+    assert refusal("delete", "pod/saver", "--grace-period=30") is None
+    rig.close_gate()
+    assert "124" in eventually(lambda: refusal("delete", "pod/saver", "--grace-period=30"))
+    for options in ((), ("--now",), ("--force",), ("--grace-period=124",)):
+        assert refusal("delete", "pod/saver", *options) is None
+    assert "grace period" in eviction_refusal(gracePeriodSeconds=30)
+    assert eviction_refusal() is None
+
+
 def test_the_gate_spares_other_namespaces_and_system_pods_and_goes_with_the_booking(rig):
     rig.close_gate()
     assert not gates_of_a_new_pod("--namespace=default")
@@ -115,13 +164,6 @@ def test_a_gang_is_let_through_whole_and_its_like_wait_while_it_finds_no_node(ri
 def test_an_owner_can_neither_take_the_gate_off_nor_opt_out_while_it_is_closed(rig):
     rig.close_gate()
     create(pod("held", pod_spec(SLEEP)))
-
-    def refusal(*words):
-        try:
-            kubectl(*words, "--dry-run=server")
-        except PermissionError as error:
-            return str(error)
-
     removal = "patch", "pod/held", "--type=merge", '-p{"spec":{"schedulingGates":null}}'
     assert "until the site has power" in eventually(lambda: refusal(*removal))
     assert "a promise" in refusal("annotate", "pod/held", "wattlease/pause=never")

@@ -49,8 +49,9 @@ def test_pods_come_and_go_in_the_event_under_the_first_adapter_and_under_its_sta
     assert all(each["status"].get("succeeded") for each in get("jobs")["items"])
 
 
-def test_no_container_restarts_but_the_one_that_was_told_to_exit(story):
-    assert restarts() == {"crasher": 1}
+def test_no_container_restarts_but_those_that_were_told_to_exit(story):
+    assert restarts() == {"crasher": 1, "restarter": 1}
+    assert get("pod/restarter")["status"]["containerStatuses"][0]["ready"]
 
 
 def test_pods_whose_probes_outlast_a_stall_are_sliced_and_stay_ready(story):
@@ -76,6 +77,7 @@ def test_a_container_that_starts_in_the_event_passes_its_startup_probe(story, na
 
 def test_a_sliced_pod_that_is_deleted_with_no_adapter_leader_or_agent_has_time_to_save(story):
     assert story.was_sliced("saver") == [True] and (story.folder / "saved").exists()
+    assert story.saved_in_slices
 
 
 def test_a_sliced_job_is_lent_the_time_to_outlast_its_deadline(story):

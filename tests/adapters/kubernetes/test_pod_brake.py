@@ -11,12 +11,16 @@ import msgspec
 import pytest
 import trustme
 
-from tests.adapters.kubernetes.test_pods import USUAL, pod
+from tests.adapters.kubernetes.test_pods import STARTED, USUAL, pod
 from tests.runner.harness import eventually
 from wattlease.kube.logins import log_in
 from wattlease.model.jobs import Tenants
 from wattlease.runner.folders import PodAccess, RankFolder
 from wattlease.runner.pod_brake import PodBrake
+
+
+def its_pod(**fields):
+    return pod(status={"containerID": "containerd://c0ffee"}, **fields)
 
 
 class Answers(BaseHTTPRequestHandler):
@@ -26,8 +30,10 @@ class Answers(BaseHTTPRequestHandler):
         self.end_headers()
         if "watch" in self.path:
             time.sleep(0.1)
+            while self.server.changes:
+                self.wfile.write(msgspec.json.encode(self.server.changes.pop(0)) + b"\n")
             return
-        items = [pod(status={"containerID": "containerd://c0ffee"})]
+        items = self.server.pods
         self.wfile.write(
             msgspec.json.encode({"metadata": {"resourceVersion": "1"}, "items": items})
         )
@@ -47,6 +53,7 @@ class OnePodNode:
         self.api = ThreadingHTTPServer(("127.0.0.1", 0), Answers)
         self.api.socket = context.wrap_socket(self.api.socket, server_side=True)
         self.api.status, self.api.statuses = 200, []
+        self.api.pods, self.api.changes = [its_pod(container={"startupProbe": {}})], []
         threading.Thread(target=self.api.serve_forever, args=(0.05,), daemon=True).start()
         authority.cert_pem.write_to_path(folder / "ca.pem")
         authority.issue_cert("g1").private_key_and_cert_chain_pem.write_to_path(folder / "g1.pem")
@@ -73,6 +80,11 @@ class OnePodNode:
     def cgroups(self):
         return {"p": self.container.parent}
 
+    def hears(self, kind, changed):
+        self.api.pods = [] if kind == "DELETED" else [changed]
+        self.api.changes.append({"type": kind, "object": changed})
+        eventually(lambda: self.brake._mirror.items() == self.api.pods)
+
     def stops_its_pod(self):
         gripped, freezer = self.brake.hold(True, True), self.container.with_name("cgroup.freeze")
         assert gripped == (freezer.exists() and freezer.read_bytes() == b"1")
@@ -95,6 +107,23 @@ def test_with_no_api_server_slices_go_on_until_a_container_restarts(node):
     assert node.stops_its_pod()
     node.container.rmdir()
     assert not node.stops_its_pod()
+
+
+def test_a_pod_that_no_probe_times_stays_sliced_as_it_restarts(node):
+    node.hears("MODIFIED", its_pod())
+    node.container.rmdir()
+    assert node.stops_its_pod()
+
+
+def test_a_deleted_pod_stays_sliced_until_its_cgroup_has_gone(node):
+    ending = its_pod(container={"startupProbe": {}}, deletionTimestamp=STARTED)
+    node.hears("MODIFIED", ending)
+    assert node.stops_its_pod()
+    node.container.rmdir()
+    assert node.stops_its_pod()
+    node.hears("DELETED", ending)  # With --force, the API server forgets it while it still runs.
+    node.brake.hold(False, True)
+    assert node.stops_its_pod()
 
 
 def test_a_node_whose_login_is_refused_thaws_its_pods_as_it_would_miss_a_deletion(node):

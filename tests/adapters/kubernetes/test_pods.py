@@ -1,8 +1,10 @@
 """Which pods are sliced, in step with which, and what their nodes are registered as."""
 
 import math
+from bisect import bisect
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,7 +12,7 @@ from tests.adapters.slurm.fakes import EPOCH, site_with
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
 from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
 from wattlease.kube.logins import log_in
-from wattlease.kube.objects import Pod
+from wattlease.kube.objects import Pod, PodCondition
 from wattlease.kube.pods import gang_of, objection, steady_from
 from wattlease.model.jobs import JobSpec
 from wattlease.model.ports import SchedulerError
@@ -31,12 +33,15 @@ def owned(kind, name="x"):
 
 
 def pod(name="p", node="g1", gpus=1, container=(), spec=(), status=(), **metadata):
+    """As the admission policy leaves it, with a grace period of 30 s lengthened for slices."""
     limits = {"cpu": "8", "nvidia.com/gpu": str(gpus)}
     main = {"name": "main", "resources": {"limits": limits, "requests": limits}} | dict(container)
     state = {"name": "main", "ready": True, "started": True} | dict(status)
+    metadata["annotations"] = {"wattlease/grace-s": "30"} | metadata.get("annotations", {})
+    usual = {"nodeName": node, "containers": [main], "terminationGracePeriodSeconds": 124}
     fields = {
         "metadata": {"name": name, "uid": name, "namespace": "batch"} | metadata,
-        "spec": {"nodeName": node, "containers": [main]} | dict(spec),
+        "spec": usual | dict(spec),
         "status": {"containerStatuses": [{"state": {"running": {"startedAt": STARTED}}} | state]},
     }
     return msgspec.convert(fields, Pod)
@@ -99,6 +104,9 @@ def test_a_probe_must_outlast_a_stall(kind, action, least_s):
         {"annotations": {"wattlease/least-run": "half"}},
         {"spec": {"activeDeadlineSeconds": 600}},
         {"namespace": "web"},
+        {"spec": {"terminationGracePeriodSeconds": 30}},
+        {"annotations": {"wattlease/grace-s": "a while"}},
+        {"deletionTimestamp": STARTED, "deletionGracePeriodSeconds": 40},
     ],
 )
 def test_offers_allow_for_a_pod_that_is_only_capped(fields):
@@ -111,7 +119,51 @@ def test_a_liveness_probe_with_no_startup_probe_gets_its_time_to_start():
     probe = {"tcpSocket": {}, "initialDelaySeconds": 60}
     began = steady_from(pod(container={"livenessProbe": probe}))
     assert began == pod().lasting[0][1].state.running.started_at.timestamp() + 90
-    assert steady_from(pod(deletionTimestamp=STARTED)) == math.inf
+
+
+@pytest.mark.parametrize("least_run", [0.01, 0.1, 0.25, 0.5, 1.0])
+@pytest.mark.parametrize("needs_s", [2, 7, 30, 600])
+def test_a_sliced_pod_gets_its_time_to_save_whenever_it_is_deleted(least_run, needs_s):
+    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
+
+    def is_sliced(grace_s):
+        needs = {"wattlease/grace-s": str(needs_s)}
+        spec = {"terminationGracePeriodSeconds": grace_s}
+        return objection(pod(annotations=needs, spec=spec), pattern) is None
+
+    shortest_s = bisect(range(10**5), False, lo=2, key=is_sliced)
+    assert shortest_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
+    position_s = np.arange(0, shortest_s, 0.005) + pattern.run_s
+    assert 0.005 * np.sum(position_s % pattern.period_s < pattern.run_s) >= 0.95 * needs_s
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"deletionTimestamp": STARTED, "deletionGracePeriodSeconds": 124},
+        {"deletionTimestamp": STARTED, "deletionGracePeriodSeconds": 0},
+        {"deletionTimestamp": STARTED, "status": {"ready": False, "started": False, "state": {}}},
+        {"status": {"ready": False}},
+        {"status": {"ready": False, "started": False, "lastState": {"terminated": {}}}},
+    ],
+)
+def test_a_gang_stays_in_the_offer_while_it_is_deleted_unready_or_restarted(change):
+    def gang(**fields):
+        return [pod(node, node, gpus=8, **owned("Job"), **fields) for node in ("g1", "g2")]
+
+    registrations = Registrations()
+    before = registrations(*gang())
+    assert {(x.pause, x.tenants.unsliced_share) for x in before.values()} == {("slice", 0.05)}
+    for after_s in (1, 60):
+        assert registrations(*gang(**change), after_s=after_s) == before
+    assert all(steady_from(x) < EPOCH and not objection(x, USUAL) for x in gang(**change))
+
+
+def test_a_pod_that_its_own_kubelet_ends_is_thawed_since_that_may_cut_its_grace_short():
+    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
+    assert (
+        steady_from(replace(pod(), status=replace(pod().status, conditions=(ended,)))) == math.inf
+    )
 
 
 def test_lone_pods_that_come_and_go_change_no_registration():
@@ -134,6 +186,7 @@ def test_a_pod_that_takes_long_to_start_is_counted_as_unsliced_until_it_has():
     [
         {"annotations": {"wattlease/pause": "never"}},
         {"container": {"startupProbe": {}}, "status": {"started": False}},
+        {"container": {"startupProbe": {}}},  # It may restart at any time.
     ],
 )
 def test_a_node_is_told_to_leave_a_pod_alone_whose_peer_must_not_wait(peer):

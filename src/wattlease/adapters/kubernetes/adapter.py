@@ -90,7 +90,7 @@ class PodPass:
     ) -> None:
         self._site, self._mirrors, self._cluster = site, mirrors, cluster
         self._keeper, self._faults, self._lost, self._since = keeper, faults, lost, now
-        self._gate = PodGate(mirrors.api)
+        self._gate, self._settings = PodGate(mirrors.api), settings
         self._reader = PodReader(site, settings, faults.log)
         self._tenants = NodeTenants(site, settings)
         self._registry = Registry(site, PREFIX, cluster, faults.log)
@@ -108,6 +108,7 @@ class PodPass:
     def step(self, now: float) -> None:
         with self._faults.trying("check_gate", now):
             self._gate.check_installed()
+            self._gate.lengthen_grace_in(self._settings)
         with self._faults.trying("read_kubernetes", now):
             self._follow(now)
 

@@ -13,9 +13,11 @@ from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
 from wattlease.kube.client import KubeApi, KubeRefusalError, Mirror
 from wattlease.kube.objects import ConfigMap, KubeObject, Pod, SchedulingGate
 from wattlease.model.api import Occupied
+from wattlease.model.slices import LEAST_RUN
 
 GATE = SchedulingGate("wattlease/power")
 SWITCH = f"/api/v1/namespaces/{HOME}/configmaps/gate"
+LEAST_RUN_KEYS = "least-run."
 POLICY_VERSIONS = "v1", "v1beta1"
 TICK_S = 0.2
 """An acceptance waits for the gate, so the leader is asked this often whether one is waiting."""
@@ -49,6 +51,18 @@ class PodGate:
     def close_to(self, namespaces: Iterable[str]) -> None:
         """With none, it is open."""
         self._api.patch(SWITCH, {"data": {"namespaces": " ".join(sorted(namespaces))}})
+
+    def lengthen_grace_in(self, settings: KubernetesSettings) -> None:
+        """Tell the policy for grace periods how deep each namespace's slices go."""
+        wanted = {
+            LEAST_RUN_KEYS + name: f"{settings.default.under(rule).least_run or LEAST_RUN}"
+            for name, rule in settings.namespaces.items()
+            if settings.default.under(rule).pause != "never"
+        }
+        data = self._api.get(SWITCH, ConfigMap).data
+        found = {key: value for key, value in data.items() if key.startswith(LEAST_RUN_KEYS)}
+        if found != wanted:
+            self._api.patch(SWITCH, {"data": {**dict.fromkeys(found), **wanted}})
 
     def let_through(self, pod: Pod) -> None:
         """Others' gates stay on it."""

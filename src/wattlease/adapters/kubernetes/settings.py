@@ -7,7 +7,7 @@ from msgspec import Meta, Struct, field
 
 from wattlease.adapters.common.rules import Rule, Weight, check_workloads
 from wattlease.config.sitefile import section
-from wattlease.kube.pods import OUR_KEYS
+from wattlease.kube.pods import GRACE_KEY, OUR_KEYS
 from wattlease.model.site import Site
 
 HOME = "wattlease"
@@ -23,7 +23,7 @@ class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_annotation_weight: Weight | None = None
     """Users write annotations. Unless this is set, one can only lower its pod's weight."""
     turnover: Annotated[float, Meta(ge=0, le=1)] = 0.05
-    """The share of each node's draw that offers set aside for pods that are starting or ending."""
+    """The share of each node's draw that offers set aside for pods that start or restart."""
     poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
 
 
@@ -44,6 +44,6 @@ def read_annotations(annotations: dict[str, str], site: Site) -> Rule:
     ours = {
         key.removeprefix(OUR_KEYS).replace("-", "_"): value
         for key, value in annotations.items()
-        if key.startswith(OUR_KEYS) and key != f"{OUR_KEYS}gang"
+        if key.startswith(OUR_KEYS) and key not in (f"{OUR_KEYS}gang", GRACE_KEY)
     }
     return msgspec.convert(ours, Rule, strict=False).checked(site) if ours else Rule()

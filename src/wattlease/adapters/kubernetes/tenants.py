@@ -1,7 +1,7 @@
 """Pods as the tenants of shared servers."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
@@ -54,6 +54,7 @@ class PodFacts(NamedTuple):
     opted_in: bool
     objection: str | None
     steady_from: float
+    starts_against_a_probe: bool
     requested: Processors
     most: Processors
     """With no limit on CPUs, it can take all that its sliced neighbours leave."""
@@ -89,8 +90,8 @@ class PodReader:
         requested = Processors.total(Processors.of(x.requests) for x in resources)
         limited = Processors.total(Processors.of(x.limits, math.inf) for x in resources)
         sizes = requested, requested if system else limited
-        gang, steady_from = pods.gang_of(pod), pods.steady_from(pod)
-        return PodFacts(pod, gang, rule, system, opted_in, why, steady_from, *sizes)
+        starting = pods.steady_from(pod), pods.starts_against_a_probe(pod)
+        return PodFacts(pod, pods.gang_of(pod), rule, system, opted_in, why, *starting, *sizes)
 
     def _rule(self, pod: Pod) -> tuple[Rule, str | None]:
         """With the reason why it may not be sliced, if there is one."""
@@ -111,8 +112,8 @@ class PodReader:
 class NodeTenants:
     """Says what each node is registered as.
 
-    Nodes work out by themselves which pods are starting, are ending or allow no slices. So a lone
-    pod that comes and goes changes no registration.
+    Nodes work out by themselves which pods are starting or allow no slices. So a lone pod that
+    comes and goes changes no registration.
     """
 
     def __init__(self, site: Site, settings: KubernetesSettings) -> None:
@@ -136,7 +137,7 @@ class NodeTenants:
         """`unlendable` gangs have a deadline that cannot be moved. `holding`: thaw nothing."""
         self._note_unsteady(placed, now)
         sliced = {x: it.spec for it in registered if it.spec.pause == "slice" for x in it.servers}
-        whole = {*unlendable, *_starting_against_probes(placed, now)}
+        whole = {*unlendable, *_restarting_against_probes(placed)}
         self._willing = {x.pod.metadata.uid for x in placed if x.objection is None}
         tenants = []
         for facts, weight in zip(placed, _weights(placed, nodes), strict=True):
@@ -161,16 +162,13 @@ class NodeTenants:
         return Tenants(self._namespaces, tuple(sorted(left_alone)), self._turnover)
 
 
-def _starting_against_probes(placed: list[PodFacts], now: float) -> set[str]:
-    """Gangs with a member that must start in time, and may be waiting for its steady peers."""
-    starting = {
-        facts.gang
-        for facts in placed
-        if facts.steady_from > now
-        and not pods.is_ending(facts.pod)
-        and any(x.startup_probe or x.liveness_probe for x, _ in facts.pod.lasting)
-    }
-    return {facts.gang for facts in placed if facts.steady_from <= now and facts.gang in starting}
+def _restarting_against_probes(placed: list[PodFacts]) -> set[str]:
+    """Gangs with a member that would have to restart in time, and may wait for its peers then.
+
+    One crash would thaw the whole gang, which is more than the allowance for turnover covers.
+    """
+    sizes = Counter(facts.gang for facts in placed)
+    return {x.gang for x in placed if sizes[x.gang] > 1 and x.starts_against_a_probe}
 
 
 def _weights(placed: list[PodFacts], nodes: Mapping[str, Processors]) -> list[float]:
