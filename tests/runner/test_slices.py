@@ -29,13 +29,13 @@ either_way = pytest.mark.parametrize("cgroups", [True, False], ids=["cgroups", "
 
 
 class Ticker:
-    def __init__(self, yard, cgroups, servers=1):
+    def __init__(self, yard, cgroups, servers=1, **start):
         self.folder, self._file = yard.folder, yard.results / "stalls"
         # Behind a shell, which waits for a child that is stopped and continued.
         script = f"{job_python()} {yard.folder}/ticker.py {self._file}; exit 3"
         spec = JobSpec("w", ("sh", "-c", script), servers, pause="slice")
         self.runner = yard.runner(cgroups=cgroups)
-        self.runner.launch(replace(yard.start(spec), pattern=QUICK))
+        self.runner.launch(replace(yard.start(spec), pattern=QUICK, **start))
         scan(self.runner)
         eventually(self._file.exists)
 
@@ -67,6 +67,13 @@ class Ticker:
 
 def wait_for(position_s):
     time.sleep((position_s - QUICK.position_s(time.time())) % QUICK.period_s)
+
+
+def test_a_job_that_is_too_large_to_slice_takes_no_pause_from_either_daemon(yard):
+    job = Ticker(yard, cgroups=False, sliceable=False)
+    guard = yard.runner(cgroups=False)
+    guard.pause()
+    assert not (scan(guard).pausable or scan(job.runner).paused or slicers(yard.folder))
 
 
 @either_way

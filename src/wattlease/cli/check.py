@@ -6,10 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.setup import SiteArgument, load_site
+from wattlease.cli.swing_text import fall
 from wattlease.cli.terminal import Format, console, facts, print_json, table, warn
 
 if TYPE_CHECKING:
     from wattlease.model.site import Site
+    from wattlease.model.swing_views import LeaderlessFall
 
 
 def command(
@@ -30,6 +32,14 @@ def command(
         _describe(site)
 
 
+def _fall_from_peak(site: "Site") -> "LeaderlessFall":
+    from wattlease.model.swing_views import LeaderlessFall
+
+    counts = Counter(site.column("type"))
+    fall_w = sum(counts[x.name] * (x.peak_w - x.leaseless_cap_w) for x in site.server_types)
+    return LeaderlessFall.of(fall_w, site.timing, site.ratings)
+
+
 def _describe(site: "Site") -> None:
     counts = Counter((server.hall, server.type) for server in site.servers)
     rows = []
@@ -45,9 +55,11 @@ def _describe(site: "Site") -> None:
             ("site", site.name),
             ("nodes", f"{len(site.servers)} servers, {daemons}, {len(site.stores)} stores"),
             ("ramp limit", f"{site.ramp_mw_per_s:g} MW/s"),
+            ("smoothing", "on" if site.smooth else None),
             (
                 "cut off",
                 f"a server is at its safe cap in {site.timing.self_cap_s(site.ratings):g} s",
             ),
+            ("no leader", f"from its peak, {fall(_fall_from_peak(site))}"),
         )
     )

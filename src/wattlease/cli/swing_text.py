@@ -1,4 +1,4 @@
-"""Wording for large jobs' swings."""
+"""Wording for very large jobs, and for the ways in which a site could jolt the grid."""
 
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -6,15 +6,50 @@ from typing import TYPE_CHECKING
 from wattlease.cli.wording import power
 
 if TYPE_CHECKING:
+    from wattlease.model.swing_views import LeaderlessFall, OfferHolder
     from wattlease.model.views import Status
 
 JOBS_SHOWN = 3
+CURES = {
+    "full_speed": "it runs at full speed, and should allow caps and slices",
+    "never_paused": "it may never be paused, and should allow slices",
+    "too_large": "it is too large to be stopped",
+    "unmeasured": "its stop has yet to be measured, which needs a quiet time and room in the ramp",
+    "slow_pause": "it needs a longer deadline, or shorter steps",
+}
 
 
 def swing_alarms(status: "Status") -> Iterator[str]:
     cure = "No cap that it allows can stop that." if status.smooth else "Set `smooth = true`."
     for swing in [each for each in status.swings if each.breaks_ramp][:JOBS_SHOWN]:
         yield f"Job {swing.job} swings by {power(swing.left_mw)}, over the ramp limit. {cure}"
+
+
+def band_swing(swing_mw: float | None) -> str | None:
+    return None if swing_mw is None else f"up to {power(swing_mw)} at 0.1 to 2 Hz"
+
+
+def fall(view: "LeaderlessFall | None") -> str | None:
+    if view is None:
+        return None
+    steepest = f"at up to {power(view.mw_per_s)}/s"
+    return f"power would fall by {power(view.mw)} within {view.within_s:.3g} s, {steepest}"
+
+
+def held_down_by(holders: "list[OfferHolder]") -> list[tuple[str, str]]:
+    """A line for each job, with what would free it."""
+    return [
+        ("held down by", f"job {x.job} on {x.servers:,} servers, {power(x.held_mw)}: {_cure(x)}")
+        for x in holders
+    ]
+
+
+def _cure(holder: "OfferHolder") -> str:
+    if holder.needs_ramp_mw_per_s is None:
+        return CURES[holder.cause]
+    return (
+        f"{CURES[holder.cause]}; that needs a ramp limit of {power(holder.needs_ramp_mw_per_s)}/s"
+    )
 
 
 def smoothing(status: "Status") -> str | None:

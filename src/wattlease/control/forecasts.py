@@ -107,7 +107,7 @@ def _even_cut(away: list[JobSpec], limit: Limit, snapshot: SiteSnapshot) -> tupl
     placed = zip(
         snapshot.units.value,
         snapshot.busy_w,
-        snapshot.profiles.slowdown[allocations.workload[heads]],
+        snapshot.profiles.speed_curves(allocations, heads).slowdown,
         snapshot.units.share_within(limit.scope),
         strict=True,
     )

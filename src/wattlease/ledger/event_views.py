@@ -90,6 +90,7 @@ def event_view_at(
         rehearsal=event.rehearsal,
         reserve=event.reserve,
         baseline_range_mw=views.range_mw(event.baseline_range_w),
+        held_down_by=event.held_down_by,
         stacked_mw=event.stacked_w / 1e6,
         ordered_mw=None if event.ordered_w is None else event.ordered_w / 1e6,
         schedule=event.schedule,

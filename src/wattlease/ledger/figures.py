@@ -98,6 +98,7 @@ def figures_of(event: EventRecord, points: list[Point], still_open: bool) -> Fig
     parts = [WindowPart.of(event.start, since, until, w / 1e6) for since, until, w in event.spans()]
     levels_mw = event.baseline_w / 1e6, event.target_w / 1e6, counted_from_w(event) / 1e6
     figures = measure(WindowTerms(*levels_mw, parts, still_open), series)
+    figures.band_swing_mw = event.band_swing_w and event.band_swing_w / 1e6
     if event.recovery_s is not None:
         figures.recovery_s = event.recovery_s
     return figures

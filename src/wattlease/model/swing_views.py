@@ -1,6 +1,10 @@
-"""What the API says of the ways in which a site could jolt the grid."""
+"""What the API says of very large jobs, and of the ways in which a site could jolt the grid."""
+
+from typing import Literal
 
 from msgspec import Struct
+
+from wattlease.model.timing import Ratings, Timing
 
 SMOOTHED = "to keep its swing within the ramp limit"
 """Why a job is capped, if smoothing is the only cause."""
@@ -19,3 +23,34 @@ class SwingView(Struct):
     cap_w: float | None
     """The cap that smooths it, on each server. None if it is not smoothed."""
     breaks_ramp: bool
+
+
+class LeaderlessFall(Struct):
+    """What the grid would see if every controller were lost, so that all leases ran out."""
+
+    mw: float
+    within_s: float
+    """From the first lease's end until the last cap has settled."""
+    mw_per_s: float
+    """In the steepest second, at most."""
+
+    @classmethod
+    def of(cls, fall_w: float, timing: Timing, ratings: Ratings) -> "LeaderlessFall":
+        """Leases end evenly over `spread_s`, and each cap then falls in a straight line."""
+        spans_s = timing.spread_s, ratings.cap_settle_s
+        return cls(fall_w / 1e6, sum(spans_s), fall_w / 1e6 / max(spans_s))
+
+
+HolderCause = Literal["full_speed", "never_paused", "too_large", "unmeasured", "slow_pause"]
+
+
+class OfferHolder(Struct, frozen=True):
+    """A job that holds an offer down."""
+
+    job: str
+    cause: HolderCause
+    servers: int
+    held_mw: float
+    """About how much more would be on offer if it could be capped and sliced."""
+    needs_ramp_mw_per_s: float | None
+    """The lowest ramp limit under which it could be stopped, if the site's is too low."""

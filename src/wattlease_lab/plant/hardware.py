@@ -91,6 +91,8 @@ class Hardware(Struct, frozen=True):
     tail_share: float = 0.0
     """Of a server's draw, which follows the rest late, with the time constant `tail_s`."""
     tail_s: float = 20.0
+    speeds: dict[str, tuple[tuple[float, float], ...]] = {}
+    """By workload, where no exponent gives it: pairs of a share of its power and its speed."""
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

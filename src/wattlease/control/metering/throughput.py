@@ -103,11 +103,11 @@ class Throughput:
         stray_w = snapshot.estimate_w[servers] - idle_w
         stray_w = np.maximum(stray_w, self.loads.beyond_idle_w(servers))
         stray = snapshot.allocations.unregistered[servers]
-        slowdown = snapshot.profiles.slowdown[snapshot.allocations.workload[servers]]
+        curves = snapshot.profiles.speed_curves(snapshot.allocations, servers)
         spans_w = (
             np.where(stray, stray_w, x[servers] - idle_w) for x in (draws.low_w, draws.high_w)
         )
-        low, high = (np.clip((cap_w - idle_w) / x.clip(1), 0, 1) ** slowdown for x in spans_w)
+        low, high = (curves.speed(np.clip((cap_w - idle_w) / x.clip(1), 0, 1)) for x in spans_w)
         speeds: Floats = (low + high) / 2
         return speeds
 

@@ -19,6 +19,7 @@ from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.speed_curves import KNEE, SpeedCurves
 from wattlease.model.draws import cap_for_level_w, level_under_cap_w
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S
@@ -98,7 +99,8 @@ class Planner:
         self._idle_w = view.inventory.idle_w[heads]
         self._low_w, self._high_w = view.draws.low_w[heads], view.draws.high_w[heads]
         self._span_w = (self._low_w + self._high_w) / 2 - self._idle_w
-        self._slowdown = view.profiles.slowdown.astype(np.float32)[view.allocations.workload[heads]]
+        speeds = view.profiles.speed_curves(view.allocations, heads)
+        self._speeds = SpeedCurves(*(each.astype(np.float32) for each in speeds))
         self._least = self._share_at(view.least_cap_w[heads])
         self._free = self._free_shares()
         self._most = np.minimum(self._most_shares(), self._free)
@@ -136,8 +138,7 @@ class Planner:
         if not (self._cappable_w > 0).any():
             return []
         demand, pause_price = self._demand(WHOLE_SITE), self.pause_price[self._units.of_part]
-        full_price, elasticity, log_least, _ = demand.curves
-        turns = np.array([full_price, full_price - log_least / elasticity, pause_price])
+        turns = np.array([demand.curves.full_price, demand.curves.last_price, pause_price])
         turns = turns[np.isfinite(turns) & (demand.cappable_w > 0)]
         # Half of them lie where many units give way, and half evenly, for the few large units.
         crowded = np.quantile(turns, np.linspace(0, 1, count // 2))
@@ -162,7 +163,7 @@ class Planner:
 
     def _speed(self, share: Floats) -> Floats:
         """By unit: it goes at the pace of its slowest part."""
-        return self._units.least(share**self._slowdown)
+        return self._units.least(self._speeds.speed(share))
 
     def _free_shares(self) -> Floats | float:
         """The share of its power at which each part runs with no limit. Smoothing lowers it."""
@@ -179,7 +180,7 @@ class Planner:
         share = select(lapsing, self._share_at(view.inventory.safe_cap_w[parts.heads]), 1.0)
         if parts is units:
             return share
-        matched = self._speed(share)[units.of_part] ** (1 / self._slowdown.clip(0.01))
+        matched = self._speeds.share(self._speed(share)[units.of_part])
         return between(matched, self._least, share)
 
     def _slice_share(self) -> Floats:
@@ -208,6 +209,10 @@ class Planner:
             (self._speed(self._least) - self._stopped_speed) / off_least_w,
             (self._speed(self._most) - self._stopped_speed) / off_most_w,
         )
+        if self._speeds.bend:  # It may then earn most for each watt at the knee of its curve.
+            knee = between(np.full_like(self._least, KNEE), self._least, self._most)
+            lost_at_knee = (self._speed(knee) - self._stopped_speed) / self._paused_off_w(knee)
+            lost_for_a_watt = np.maximum(lost_for_a_watt, lost_at_knee)
         price = np.log((units.value * lost_for_a_watt).clip(1e-30, NEVER))
         price += TIE_BREAK * np.modf(units.heads * GOLDEN)[0] - STICKINESS * self._was_paused
         # One with a server that is paused and cut off does no work, whatever the others are told.
@@ -219,15 +224,26 @@ class Planner:
 
     @cached_property
     def _curves(self) -> Curves:
-        """Parts whose workloads suffer differently from a cap get shares that give one speed."""
-        units, slowdown = self._units, self._slowdown.clip(0.01, NEVER)
+        speeds, value = self._speeds, self._units.value
+        least, most = (np.log(x).astype(np.float32, copy=False) for x in (self._least, self._most))
+        curves = Curves(*self._response(speeds.slowdown, value), least, most)
+        if not speeds.bend:
+            return curves
+        value_at_knee = value * self._speed(np.full_like(least, KNEE)) / KNEE
+        return curves._replace(deep=self._response(speeds.deep_slowdown, value_at_knee))
+
+    def _response(self, slowdown: Floats, value: Floats) -> tuple[Floats, Floats]:
+        """The price at which each part begins to give way, and its elasticity from there.
+
+        Parts whose workloads suffer differently from a cap get shares that give one speed.
+        """
+        units, slowdown = self._units, slowdown.clip(0.01, NEVER)
         full_w = self._span_w * units.parts.size
         unit_slowdown = units.sum_parts(full_w) / units.sum_parts(full_w / slowdown)
         exponent = unit_slowdown.clip(0.01, 0.98)
-        full_price = np.log(units.value * exponent / self._cappable_w.clip(1e-3, NEVER))
+        full_price = np.log(value * exponent / self._cappable_w.clip(1e-3, NEVER))
         elasticity = (unit_slowdown / (1 - exponent))[units.of_part] / slowdown
-        columns = full_price[units.of_part], elasticity, np.log(self._least), np.log(self._most)
-        return Curves(*(column.astype(np.float32, copy=False) for column in columns))
+        return full_price[units.of_part].astype(np.float32), elasticity.astype(np.float32)
 
     @cached_property
     def _market(self) -> Market:
@@ -245,7 +261,7 @@ class Planner:
             watts = self._watts(self._counted & tree.within(scope))
             rows = np.flatnonzero(watts[0] + watts[1])
         cappable_w, stuck_w, stopped_w = (each_w[rows].astype(np.float32) for each_w in watts)
-        curves = Curves(*(column[rows] for column in self._curves))
+        curves = self._curves.of(rows)
         fixed_w = tree.total(self._fixed_w, scope) + view.offset_w(scope)
         return Demand(rows, curves, cappable_w, stuck_w, stopped_w, fixed_w)
 

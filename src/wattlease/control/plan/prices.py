@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, pick, sum_by
+from wattlease.control.servers.speed_curves import LOG_KNEE
 from wattlease.control.units import Units
 
 FREE = -1e3
@@ -40,9 +41,28 @@ class Curves(NamedTuple):
     """Past that, the logarithm of its share falls this many times as fast as the price rises."""
     log_least: Floats
     log_most: Floats
+    deep: tuple[Floats, Floats] | None = None
+    """The first two again, below the knee of its speed curve. None if no part's curve bends."""
+
+    def of(self, rows: Ints | slice) -> "Curves":
+        deep = self.deep and (self.deep[0][rows], self.deep[1][rows])
+        shares = self.log_least[rows], self.log_most[rows]
+        return Curves(self.full_price[rows], self.elasticity[rows], *shares, deep)
+
+    @property
+    def last_price(self) -> Floats:
+        """From this price on it runs at its least."""
+        price = self.full_price - self.log_least / self.elasticity
+        if self.deep is None:
+            return price
+        deep_price = self.deep[0] - (self.log_least - LOG_KNEE) / self.deep[1]
+        return np.where(self.log_least < LOG_KNEE, deep_price, price)
 
     def share(self, price: Floats | float) -> Floats:
         share = (self.full_price - price) * self.elasticity
+        if self.deep is not None:
+            np.maximum(share, LOG_KNEE, out=share)
+            share += np.minimum(self.deep[0] - price, 0) * self.deep[1]
         np.maximum(share, self.log_least, out=share)
         np.minimum(share, self.log_most, out=share)
         return np.exp(share, out=share)

@@ -206,10 +206,10 @@ def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:
         low_w, high_w, select(draws.capless[at], high_w, snapshot.cap_w[at])
     )
     share = np.maximum((level_w - idle_w) / ((low_w + high_w) / 2 - idle_w), 1e-3)
-    slowdown = snapshot.profiles.slowdown[allocations.workload[at]]
-    worth = allocations.weight[at] * share ** (slowdown - 1) / (high_w - idle_w)
+    curves = snapshot.profiles.speed_curves(allocations, at)
+    worth = allocations.weight[at] * curves.speed_for_share(share) / (high_w - idle_w)
     used = (raises.level_w + 1) / (raises.slow_w + 1)
-    return worth * select(snapshot.run[at], slowdown * used, 1 + 1e6 * first[at])
+    return worth * select(snapshot.run[at], curves.exponent(share) * used, 1 + 1e6 * first[at])
 
 
 def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, parking: Mask) -> Raises:

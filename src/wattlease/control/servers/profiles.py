@@ -2,16 +2,18 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask, sum_by
+from wattlease.control.arrays import Floats, Ints, Mask, sum_by
+from wattlease.control.frozen import freeze
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.readings import ServerReadings
+from wattlease.control.servers.speed_curves import SLOWDOWN_RANGE, SpeedCurves, SpeedFits
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime
 
-PRIOR_WEIGHT = 0.02
-"""The declared slowdown counts as much as one job seen at 87% of its power."""
+OWN_CURVE_SERVERS = 65
+"""A job of this size has its own speed learned. Smaller ones share their workload's."""
 PEAK_NOISE = 0.03
 """An agent's peak is the highest of many noisy readings."""
 RAISE_RETRIED_S = 6.0
@@ -19,8 +21,6 @@ RAISE_RETRIED_S = 6.0
 nor ever to want just its lowest cap."""
 PROBE_S = 10.0
 PROBE_VALUE_SHARE = 0.05
-MEMORY = 0.9
-SLOWDOWN_RANGE = (0.01, 3.0)
 UNREGISTERED = Workload("", "", busy_w=1e9, slowdown=0.5)
 """Load that belongs to no known job may want its server's peak."""
 
@@ -35,10 +35,20 @@ class Profiles:
         self.swing_period_s = np.array([each.swing_period_s for each in workloads])
         self._slow = self.swing_period_s > MEAN_SAMPLES * inventory.site.timing.renew_s
         self._slow &= self.swing > 0
-        self._declared = np.minimum([each.slowdown for each in workloads], SLOWDOWN_RANGE[1])
-        self._products = np.zeros(len(self._declared))
-        self._squares = np.zeros(len(self._declared))
-        self.slowdown = self._declared.copy()
+        slowdown = np.minimum([each.slowdown for each in workloads], SLOWDOWN_RANGE[1])
+        self._declared = self._curves = freeze(SpeedCurves(slowdown, slowdown))
+        self._fits, self._own_fits = SpeedFits.none(len(workloads)), SpeedFits.none(0)
+        self._own_jobs: Ints = np.zeros(0, int)
+        """The large jobs that have been seen under a cap, by the sorted numbers of their heads."""
+
+    def speed_curves(self, allocations: FrozenAllocations, servers: Ints) -> SpeedCurves:
+        """Of the jobs on these servers. `_curves` has the workloads', and then the large jobs'."""
+        row = allocations.workload[servers]
+        if len(own := self._own_jobs):
+            number = allocations.number[allocations.units.head[servers]]
+            place = own.searchsorted(number).clip(max=len(own) - 1)
+            row = np.where(own[place] == number, len(self.busy_w) + place, row)
+        return self._curves.of(row)
 
     def new_span_w(self, workload: int) -> tuple[float, float]:
         """The least and most that a job draws a server, until it has been watched."""
@@ -109,7 +119,7 @@ class Profiles:
         """
         units = allocations.units
         probes = np.zeros(units.count, bool)
-        unknown = np.flatnonzero((self._squares == 0) & (now < probed_since + PROBE_S))
+        unknown = np.flatnonzero(self._fits.untried & (now < probed_since + PROBE_S))
         if not len(unknown):
             return probes
         value, workload = (
@@ -126,13 +136,27 @@ class Profiles:
     def learn_slowdown(
         self, allocations: FrozenAllocations, share: Floats, speed: Floats, usable: Mask
     ) -> None:
-        """Fit speed = share ** slowdown for each workload, from one figure a job."""
+        """Fit the speed curve of each workload and of each large job, from one figure a job."""
         chosen = np.flatnonzero(usable & (speed > 0.01) & (share > 0.01) & (share < 0.98))
         if not len(chosen):
             return
         workload = allocations.workload[allocations.units.heads[chosen]]
-        x, y = np.log(share[chosen]), np.log(speed[chosen])
-        self._products = MEMORY * self._products + sum_by(workload, x * y, len(self._declared))
-        self._squares = MEMORY * self._squares + sum_by(workload, x * x, len(self._declared))
-        fitted = (self._products + PRIOR_WEIGHT * self._declared) / (self._squares + PRIOR_WEIGHT)
-        self.slowdown = np.clip(fitted, *SLOWDOWN_RANGE)
+        self._fits = self._fits.after(workload, share[chosen], speed[chosen])
+        usual = self._fits.curves(self._declared)
+        large = chosen[allocations.units.size[chosen] >= OWN_CURVE_SERVERS]
+        heads = self._learn_own(allocations, large, share[large], speed[large])
+        own = self._own_fits.curves(usual.of(allocations.workload[heads]))
+        self._curves = freeze(SpeedCurves(*map(np.append, usual, own)))
+
+    def _learn_own(
+        self, allocations: FrozenAllocations, rows: Ints, share: Floats, speed: Floats
+    ) -> Ints:
+        """Take in these units' readings, and forget ended jobs. Returns the heads of those left."""
+        heads, was = allocations.units.heads, self._own_jobs
+        number = allocations.number[heads]
+        kept = np.union1d(rows, np.flatnonzero(np.isin(number, was)))
+        kept = kept[np.argsort(number[kept])]
+        self._own_jobs = jobs = number[kept]
+        fits = self._own_fits.rearranged(np.where(np.isin(jobs, was), was.searchsorted(jobs), -1))
+        self._own_fits = fits.after(jobs.searchsorted(number[rows]), share, speed)
+        return heads[kept]

@@ -4,7 +4,6 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
-from wattlease.control.plan.raises import MISJUDGED
 from wattlease.control.ramp.book import LEAST
 from wattlease.control.ramp.claims import Swings
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -23,15 +22,21 @@ def least_allowed_w(site: Site) -> float:
     return LEAST_ALLOWED * ramp_limit.largest_step_w(site)
 
 
-def _room_for_swings_w(view: SiteSnapshot) -> float:
-    """Swings must leave the ramp its least pace, and room to measure any job that can be sliced.
+def _bearable_w(site: Site) -> float:
+    """Swings need no smoothing if they leave the ramp its least pace, and room for one server."""
+    server_w = max(kind.peak_w - kind.idle_w for kind in site.server_types)
+    return ramp_limit.step_beside_w(site, max(LEAST * ramp_limit.largest_step_w(site), server_w))
 
-    Such a job is stopped once at its full draw, and offers nothing beyond its cap until then.
+
+def _room_for_swings_w(view: SiteSnapshot) -> float:
+    """Smoothed swings also leave room for the ripple of whatever jobs can be sliced.
+
+    Without it no large gang could have its stop measured, and slices would be slow to end.
     """
-    site, units, draws = view.inventory.site, view.units, view.draws
-    steps_w = units.sum(draws.high_w - draws.rest_w)[units.pausable & (units.duty > 0)]
-    probe_w = float(steps_w[steps_w < ramp_limit.most_ripple_w(site)].max(initial=0)) * MISJUDGED
-    return ramp_limit.step_beside_w(site, max(LEAST * ramp_limit.largest_step_w(site), probe_w))
+    site, units = view.inventory.site, view.units
+    pulses_w = float(view.busy_w[units.pausable & (units.duty > 0)].sum())
+    beside_w = ramp_limit.step_beside_w(site, ramp_limit.most_ripple_w(site, pulses_w))
+    return max(min(beside_w, _bearable_w(site)), least_allowed_w(site))
 
 
 def next_allowed_w(view: SiteSnapshot, was_w: float, steps_w: Floats, fixed_w: Floats) -> float:
@@ -51,8 +56,7 @@ def next_allowed_w(view: SiteSnapshot, was_w: float, steps_w: Floats, fixed_w: F
         both = Swings(own.total_w + rest.total_w, widest_w, own.variance + rest.variance)
         return bool(both.wildest_w <= most_w)
 
-    bearable_w = ramp_limit.step_beside_w(site, LEAST * ramp_limit.largest_step_w(site))
-    if fits(NEVER, bearable_w * (1.0 if was_w == NEVER else SLACK)):
+    if not wide.any() or fits(NEVER, _bearable_w(site) * (1.0 if was_w == NEVER else SLACK)):
         return NEVER
     if not fits(low_w):  # No cap can keep the limit, so none is made deeper for those jobs' sake.
         fixed_w = np.zeros_like(fixed_w)

@@ -37,6 +37,8 @@ class WatchedJob(NamedTuple):
     row: int
     servers: Ints
     swing: JobSwing
+    is_large: bool
+    """The site smooths, and this job's caps alone span more than the ramp limit."""
 
 
 class Smoother:
@@ -59,7 +61,8 @@ class Smoother:
 
     def seen(self) -> dict[int, SeenSwing]:
         """What a successor must know: an event's caps may hide every trough when it takes over."""
-        swings = {number: job.swing for number, job in self.smoothed.items() if job.swing.found}
+        jobs = (job for job in self.watched if job.is_large or job.number in self.smoothed)
+        swings = {job.number: job.swing for job in jobs if job.swing.found}
         return {n: SeenSwing(round(x.trough_w), round(x.step_w)) for n, x in swings.items()}
 
     def watch(self, snapshot: SiteSnapshot) -> None:
@@ -70,16 +73,22 @@ class Smoother:
         self._read_at, was_w = now, self._allowed_w
         if regrouped:
             self._choose(snapshot)
-        if smooths and (regrouped or now >= self._allowed_at + ALLOW_EVERY_S):
+        found = self._read(snapshot)
+        if smooths and (regrouped or found or now >= self._allowed_at + ALLOW_EVERY_S):
             self._allowed_w, self._allowed_at = self._allowance_w(snapshot), now
             if self._allowed_w != was_w:
                 self._choose(snapshot)
-        if self._meter is not None:
-            for job, reading in zip(self.watched, self._meter.read(snapshot), strict=True):
-                if reading is not None:
-                    job.swing.note(reading, self._each_allowed_w(job, snapshot), now)
         if smooths:
             self._cap(snapshot)
+
+    def _read(self, snapshot: SiteSnapshot) -> bool:
+        """Take in each job's reading. True if scouts have just found a trough."""
+        scouted = [job.swing for job in self.watched if job.swing.scouting]
+        readings = self._meter.read(snapshot) if self._meter else ()
+        for job, reading in zip(self.watched, readings, strict=True):
+            if reading is not None:
+                job.swing.note(reading, self._each_allowed_w(job, snapshot), snapshot.now)
+        return not all(swing.scouting for swing in scouted)
 
     def _choose(self, snapshot: SiteSnapshot) -> None:
         """Watch each unit that could swing by more than is allowed, whatever it has declared."""
@@ -94,7 +103,10 @@ class Smoother:
         for servers in self._meter.gangs if self._meter else ():
             number = int(numbers[servers].min())
             swing = known.get(number) or self._first_swing(number, servers, snapshot)
-            self.watched.append(WatchedJob(number, int(units.row[servers[0]]), servers, swing))
+            row = int(units.row[first := servers[0]])
+            span_w = (inventory.peak_w[first] - inventory.min_cap_w[first]) * units.size[row]
+            is_large = inventory.site.smooth and span_w > ramp_limit.largest_step_w(inventory.site)
+            self.watched.append(WatchedJob(number, row, servers, swing, bool(is_large)))
 
     def _first_swing(self, number: int, servers: Ints, snapshot: SiteSnapshot) -> JobSwing:
         """With nothing logged, no cap is raised before the scouts have found the trough."""
@@ -103,8 +115,12 @@ class Smoother:
         period_s += snapshot.inventory.site.timing.renew_s
         if seen := self._logged.get(number):
             return JobSwing(period_s, seen.trough_w, seen.step_w, snapshot.now)
-        guess_w = min(snapshot.likely.low_w[servers[0]], np.median(snapshot.cap_w[servers]))
-        return JobSwing(period_s, float(guess_w), None, snapshot.now)
+        cap_w = np.median(snapshot.cap_w[servers])
+        guess_w = min(snapshot.likely.low_w[servers[0]], cap_w)
+        swing = JobSwing(period_s, float(guess_w), None, snapshot.now)
+        capped = cap_w < snapshot.inventory.peak_w[servers[0]] - 1
+        swing.began_capped = snapshot.inventory.site.smooth and bool(capped)
+        return swing
 
     def _allowance_w(self, snapshot: SiteSnapshot) -> float:
         units = snapshot.units
@@ -119,19 +135,25 @@ class Smoother:
 
     def _each_allowed_w(self, job: WatchedJob, snapshot: SiteSnapshot) -> float:
         """The step that each of its servers may keep."""
-        allowed_w = min(self._allowed_w, ramp_limit.largest_step_w(snapshot.inventory.site))
+        allowed_w = self._allowed_w
+        if allowed_w == NEVER:  # A large job is scouted before anything is known to need smoothing.
+            allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site)
         return allowed_w / float(snapshot.units.size[job.row])
 
     def _cap(self, snapshot: SiteSnapshot) -> None:
-        self.smoothed = {
-            job.number: job
-            for job in (self.watched if self._allowed_w < NEVER else ())
-            if whole_step_w(job, snapshot) > self._each_allowed_w(job, snapshot)
-            and not snapshot.units.full_speed[job.row]
-        }
+        self.smoothed = {job.number: job for job in self.watched if self._needs_cap(job, snapshot)}
         each = [self._caps_of(job, snapshot) for job in self.smoothed.values()]
         columns = map(np.concatenate, zip(NONE_SMOOTHED, *each, strict=True))
         self.caps = freeze(SmoothedServers._make(columns))
+
+    def _needs_cap(self, job: WatchedJob, snapshot: SiteSnapshot) -> bool:
+        """Declarations can be wrong, so a large job is held down until it has been scouted."""
+        if snapshot.units.full_speed[job.row]:
+            return False
+        if job.is_large and not job.swing.found and job.swing.began_capped:
+            return True
+        too_wide = whole_step_w(job, snapshot) > self._each_allowed_w(job, snapshot)
+        return too_wide and self._allowed_w < NEVER
 
     def _caps_of(self, job: WatchedJob, snapshot: SiteSnapshot) -> SmoothedServers:
         at, swing, inventory = job.servers, job.swing, snapshot.inventory

@@ -78,6 +78,8 @@ class JobSwing:
         self.found = step_w is not None
         """The trough has been seen. Otherwise it is only taken to be no lower than `trough_w`."""
         self.scouting = not self.found
+        self.began_capped = False
+        """It was first seen under a cap, so that nothing is known of how it swings without one."""
         self.step_w = step_w or 0.0
         """The largest rise that it has been seen to take by itself."""
         self.watched_since = self._swung_at = now
@@ -87,7 +89,9 @@ class JobSwing:
     def note(self, reading: GangReading, allowed_w: float, now: LeaseTime) -> None:
         """Take in a reading. The job may swing by `allowed_w`."""
         stretch = self._extended(reading, now)
-        if (rise_w := reading.draw_w - stretch.low_w - reading.noise_w) > self.step_w / 2:
+        # Scouts may see only a fall. Any other job may be falling because it has ended.
+        top_w = stretch.top_w if self.began_capped and not self.found else reading.draw_w
+        if (rise_w := top_w - stretch.low_w - reading.noise_w) > self.step_w / 2:
             self.step_w, self._swung_at = max(self.step_w, rise_w), now
         too_wide = stretch.range_w > allowed_w + reading.noise_w
         # A draw that only sinks towards a new cap, as it does while fans slow down, is no swing.

@@ -1,15 +1,21 @@
-"""What status says of large jobs' swings."""
+"""What status says of large jobs' swings, and of the other ways in which power could jolt."""
 
 from collections import defaultdict
 from collections.abc import Mapping
 
+import numpy as np
+
 from wattlease.control import ramp_limit
+from wattlease.control.arrays import excess
+from wattlease.control.bounds.allowances import swing_margin_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.smoothing.smoother import Smoother, WatchedJob, whole_step_w
 from wattlease.ledger.records import JobRecord
-from wattlease.model.swing_views import SwingView
+from wattlease.model.swing_views import LeaderlessFall, SwingView
 
 LISTED_JOBS = 20
+BAND_HZ = 0.1, 2.0
+"""Load that cycles at these frequencies can set a grid's generators swinging against each other."""
 
 
 def swing_views(
@@ -23,6 +29,31 @@ def swing_views(
     views = (_view(name, its, smoother, snapshot) for name, its in by_name.items())
     listed = (view for view in views if view.breaks_ramp or view.cap_w is not None)
     return sorted(listed, key=lambda view: (-view.left_mw, view.job))[:LISTED_JOBS]
+
+
+def band_swing_w(smoother: Smoother, snapshot: SiteSnapshot) -> float:
+    """The most that the site cycles by in `BAND_HZ`, from trough to peak: by slices and by jobs.
+
+    Servers report once a second, which cannot show that band, so it is worked out from its causes.
+    """
+    units, period_s = snapshot.units, snapshot.job_period_s
+    swings_w = snapshot.job_swing_w.copy()
+    for job in smoother.watched:
+        at, swing = job.servers, job.swing
+        if (row := units.row[at[0]]) == units.count:  # It has ended since the last round.
+            continue
+        seen_w = (snapshot.cap_w[at] - swing.trough_w).clip(0, swing.step_w) * snapshot.run[at]
+        swings_w[row] = max(swings_w[row], float(seen_w.mean()) * units.size[row] / 2)
+    in_band = (period_s >= 1 / max(BAND_HZ)) & (period_s <= 1 / min(BAND_HZ))
+    slices_w = float(np.ptp(snapshot.pulses.ripple_w())) if snapshot.draws.sliced.any() else 0.0
+    return 2 * swing_margin_w(swings_w[in_band]) + slices_w
+
+
+def leaderless_fall(snapshot: SiteSnapshot) -> LeaderlessFall:
+    """From the servers' draws at this moment."""
+    over_w = excess(snapshot.estimate_w - snapshot.inventory.safe_cap_w) * ~snapshot.draws.capless
+    timing = snapshot.inventory.site.timing
+    return LeaderlessFall.of(float(over_w.sum(dtype=float)), timing, snapshot.ratings)
 
 
 def _view(name: str, its: list[WatchedJob], smoother: Smoother, view: SiteSnapshot) -> SwingView:

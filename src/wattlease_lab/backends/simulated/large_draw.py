@@ -16,6 +16,8 @@ from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario, Server
 LEFT_OUT = "slow_swing", "spread_jobs"
 """The variations that would need the same servers as the large job."""
 WORKLOAD = "large"
+BENT_SPEEDS = (0.13, 0.2), (0.45, 0.7), (0.7, 0.88)
+"""Like a real GPU's: the first watts cost little speed, and the last cost much."""
 
 
 def draw_large(seed: int) -> SimPlan:
@@ -23,7 +25,7 @@ def draw_large(seed: int) -> SimPlan:
     rng = Random(f"{seed} large")
     plan = draw_reserves(seed) if rng.random() < 0.2 else draw.draw_plan(seed, LEFT_OUT)
     scenario, kinds = plan.scenario, [*plan.kinds, "smooth"]
-    kind = max(scenario.server_types, key=lambda each: each.count * each.peak_w)
+    kind = max(scenario.server_types, key=lambda x: x.count // scenario.site.halls * x.peak_w)
     if rng.random() < 2 / 3:
         kind, kinds = _with_deep_caps(rng, kind), [*kinds, "deep_caps"]
         types = (kind if each.name == kind.name else each for each in scenario.server_types)
@@ -61,6 +63,7 @@ def _profile(rng: Random, kind: ServerGroup) -> JobProfile:
     busy_w, swing = (low_w + high_w) / 2, (high_w - low_w) / (high_w + low_w)
     period_s = rng.choice((rng.uniform(4, 17), rng.uniform(4, 17), rng.uniform(0.5, 60)))
     true = JobProfile(WORKLOAD, kind.name, busy_w, rng.uniform(0.3, 0.8), swing, period_s)
+    true = replace(true, true_speeds=rng.choice(((), BENT_SPEEDS)))
     misjudged = replace(true, busy_w=busy_w * rng.uniform(0.8, 1.2), true_busy_w=busy_w)
     understated = replace(true, swing=swing * rng.choice((0.0, 0.5)), true_swing=swing)
     return rng.choice((true, true, misjudged, understated))
