@@ -21,7 +21,6 @@ from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.speed_curves import KNEE, SpeedCurves
 from wattlease.model.draws import cap_for_level_w, level_under_cap_w
-from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -70,8 +69,8 @@ class Plan:
 
 
 def _runs_on(view: SiteSnapshot) -> Mask:
-    """The servers that no lapse slows: their caps are stuck, and their jobs too large to slice."""
-    stuck = view.silent & view.has_job & (view.flags & STUCK != 0)
+    """The servers that no lapse slows: their caps fail, and their jobs are too large to slice."""
+    stuck = view.silent & view.has_job & view.draws.capless
     at, inventory = np.flatnonzero(stuck), view.inventory
     step_w = view.units.size[view.units.row[at]] * (inventory.min_cap_w[at] - inventory.idle_w[at])
     stuck[at] = step_w > ramp_limit.largest_step_w(inventory.site)

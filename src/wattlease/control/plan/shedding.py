@@ -24,13 +24,15 @@ LONGEST_GRACE_S = 0.2
 """An excess that is already due is cut within this, however slow pauses are."""
 ROUNDS = 20
 LARGE_UNIT = 65
-"""Of servers. Smaller units go all the way to the plan in one order."""
+"""Of servers. A smaller unit goes all the way to the plan in one order, unless it is smoothed."""
 
 
 def _is_taken_in_part(snapshot: SiteSnapshot, plan: Plan, row: int, spare_w: float) -> bool:
     """Whether a unit is so large that the ramp would need seconds to hand its `spare_w` on."""
-    large = snapshot.units.size[row] >= LARGE_UNIT and not plan.paused[row]
-    return bool(large) and spare_w > ramp_limit.tolerated_ripple_w(snapshot.inventory.site)
+    if plan.paused[row] or spare_w <= ramp_limit.tolerated_ripple_w(snapshot.inventory.site):
+        return False
+    units = snapshot.units
+    return bool(units.size[row] >= LARGE_UNIT) or units.heads[row] in snapshot.smoothed.servers
 
 
 class Shed:
