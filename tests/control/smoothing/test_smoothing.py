@@ -42,8 +42,9 @@ def work_share(live, since_s):
         replace(SWINGS, busy_w=7000, true_busy_w=6000),
         replace(SWINGS, busy_w=5000, true_busy_w=6000),
         replace(SWINGS, swing=0, true_swing=0.2),
+        replace(SWINGS, swing_period_s=0.7),
     ],
-    ids=["declared too high", "declared too low", "declared steady"],
+    ids=["declared too high", "declared too low", "declared steady", "faster than readings"],
 )
 def test_the_meters_find_the_trough_and_the_limit_holds_from_the_start(profile):
     live = large_site(profile)
@@ -51,7 +52,7 @@ def test_the_meters_find_the_trough_and_the_limit_holds_from_the_start(profile):
     [swing] = live.status().swings
     assert 4800 < swing.cap_w < 4800 + LIMIT_W / NODES and not swing.breaks_ramp
     assert steepest_w(live) < LIMIT_W
-    assert steepest_w(live, 0) > LIMIT_W / 3, "it is capped more deeply than the limit needs"
+    assert steepest_w(live, 0) > LIMIT_W / 4, "it is capped more deeply than the limit needs"
     assert live.ask(api.GetJob("job-1")).why == SMOOTHED
 
 

@@ -20,8 +20,10 @@ class Watch:
             cap_w = PEAK_W if self.swing.scouting else self.swing.trough_w + ALLOWED_W
             cap_w = min(cap_w, event_cap_w)
             want_w = low_w if self.now % PERIOD_S < PERIOD_S / 2 else TOP_W
-            reading = GangReading(min(want_w, cap_w * holds_at), cap_w, NOISE_W, cap_w == PEAK_W)
-            self.swing.note(reading, ALLOWED_W, self.now)
+            draw_w = min(want_w, cap_w * holds_at)
+            self.swing.note(
+                GangReading(draw_w, draw_w, cap_w, NOISE_W, PEAK_W), ALLOWED_W, self.now
+            )
         return self.swing.trough_w
 
 

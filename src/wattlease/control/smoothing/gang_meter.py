@@ -13,6 +13,11 @@ from wattlease.model.timing import Ratings
 
 NOISE_SIGMAS = 6.0
 """The highest and the lowest of a few dozen noisy means lie within this many deviations."""
+FAST_RENEWALS = 3.0
+"""Servers report in turn, so their mean blurs a swing whose period is under this many renewals.
+But each of them is then read in another phase, so the spread of their readings shows it."""
+PHASE_QUANTILES, QUANTILE_METERS = (0.1, 0.9), 4
+"""Where that spread is read, and how many meters' mean would be about as noisy as the result."""
 LEAST_NOISE_W = 2.0
 """Caps are whole watts, so no finer difference means anything."""
 
@@ -38,6 +43,9 @@ class GangMeter:
         self._sizes = np.diff(self._starts, append=len(servers))
         self.gangs: list[Ints] = np.split(self._servers, self._starts[1:])
         """The servers of each unit. One that runs several workloads has a gang for each."""
+        workload = snapshot.allocations.workload[self._servers[self._starts]]
+        fast_s = FAST_RENEWALS * snapshot.inventory.site.timing.renew_s
+        self._is_fast = (snapshot.profiles.swing_period_s[workload] < fast_s).tolist()
 
     def read(self, snapshot: SiteSnapshot) -> Iterator[GangReading | None]:
         """One for each gang. It is None while the job saves, is paused or is getting new caps."""
@@ -53,8 +61,14 @@ class GangMeter:
         counts, wanted = (np.add.reduceat(x, starts, dtype=np.intp) for x in (read, leading))
         draw_w = envelope.server_table.readings["draw_w"][at]
         mean_w = np.add.reduceat(draw_w * read, starts, dtype=float) / counts.clip(1)
-        uncapped = highest_w >= snapshot.inventory.peak_w[at[starts]] - 1
-        columns = counts * (~disturbed & (2 * counts > wanted)), mean_w, highest_w, uncapped
-        for count, its_w, its_cap_w, free in zip(*(x.tolist() for x in columns), strict=True):
+        peak_w = snapshot.inventory.peak_w[at[starts]]
+        columns = counts * (~disturbed & (2 * counts > wanted)), mean_w, highest_w, peak_w
+        rows = zip(*(column.tolist() for column in columns), strict=True)
+        for gang, (count, its_w, its_cap_w, its_peak_w) in enumerate(rows):
+            low_w = top_w = its_w
+            if count and self._is_fast[gang]:
+                own = slice(starts[gang], starts[gang] + self._sizes[gang])
+                low_w, top_w = np.quantile(draw_w[own][read[own]], PHASE_QUANTILES).tolist()
+                count = min(count, QUANTILE_METERS)
             unsure_w = noise_w(snapshot.ratings, its_w, max(count, 1))
-            yield GangReading(its_w, its_cap_w, unsure_w, free) if count else None
+            yield GangReading(low_w, top_w, its_cap_w, unsure_w, its_peak_w) if count else None

@@ -13,7 +13,7 @@ from wattlease.control.frozen import freeze
 from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.smoothing.allowance import next_allowed_w
-from wattlease.control.smoothing.gang_meter import GangMeter, noise_w
+from wattlease.control.smoothing.gang_meter import FAST_RENEWALS, GangMeter, noise_w
 from wattlease.control.smoothing.troughs import JobSwing
 from wattlease.control.units import Units
 from wattlease.ledger.memory import SeenSwing
@@ -112,7 +112,8 @@ class Smoother:
         """With nothing logged, no cap is raised before the scouts have found the trough."""
         workload = snapshot.allocations.workload[servers[0]]
         period_s = float(snapshot.profiles.swing_period_s[workload])
-        period_s += snapshot.inventory.site.timing.renew_s
+        renew_s = snapshot.inventory.site.timing.renew_s
+        period_s = max(period_s, FAST_RENEWALS * renew_s) + renew_s
         if seen := self._logged.get(number):
             return JobSwing(period_s, seen.trough_w, seen.step_w, snapshot.now)
         cap_w = np.median(snapshot.cap_w[servers])

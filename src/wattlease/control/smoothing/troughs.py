@@ -28,13 +28,15 @@ MEMORY_S = 900.0
 
 
 class GangReading(NamedTuple):
-    """The mean over those of a job's servers that have its highest cap, and have settled at it."""
+    """Of those of a job's servers that have its highest cap, and have settled at it."""
 
-    draw_w: float
+    low_w: float
+    top_w: float
+    """Both are their mean draw, unless the job swings too fast for a mean to follow."""
     cap_w: float
     noise_w: float
     """The most by which meters' noise alone can make two such means differ."""
-    uncapped: bool
+    peak_w: float
 
 
 @dataclass
@@ -50,12 +52,12 @@ class SwingStretch:
 
     @classmethod
     def begun(cls, reading: GangReading, now: LeaseTime) -> "SwingStretch":
-        return cls(reading.cap_w, now, reading.draw_w, reading.draw_w, now, now)
+        return cls(reading.cap_w, now, reading.low_w, reading.top_w, now, now)
 
     def add(self, reading: GangReading, now: LeaseTime) -> None:
-        if reading.draw_w < self.low_w - reading.noise_w:
+        if reading.low_w < self.low_w - reading.noise_w:
             self.low_at = now
-        self.low_w, self.top_w = min(self.low_w, reading.draw_w), max(self.top_w, reading.draw_w)
+        self.low_w, self.top_w = min(self.low_w, reading.low_w), max(self.top_w, reading.top_w)
         self.last_at = now
 
     @property
@@ -90,7 +92,7 @@ class JobSwing:
         """Take in a reading. The job may swing by `allowed_w`."""
         stretch = self._extended(reading, now)
         # Scouts may see only a fall. Any other job may be falling because it has ended.
-        top_w = stretch.top_w if self.began_capped and not self.found else reading.draw_w
+        top_w = stretch.top_w if self.began_capped and not self.found else reading.top_w
         if (rise_w := top_w - stretch.low_w - reading.noise_w) > self.step_w / 2:
             self.step_w, self._swung_at = max(self.step_w, rise_w), now
         too_wide = stretch.range_w > allowed_w + reading.noise_w
@@ -117,9 +119,11 @@ class JobSwing:
         self, stretch: SwingStretch, reading: GangReading, allowed_w: float, now: LeaseTime
     ) -> None:
         """Learn from a stretch that was long enough to show any trough under its cap."""
-        held = stretch.top_w >= AT_THE_CAP * stretch.cap_w and not reading.uncapped
+        held = stretch.top_w >= AT_THE_CAP * stretch.cap_w and stretch.cap_w < reading.peak_w - 1
         swung = stretch.range_w > reading.noise_w
         if not held or (swung and self.scouting and self._is_clear(stretch, allowed_w)):
+            if held and not self.found:  # Even its scouts did not reach its top.
+                self.step_w = reading.peak_w - stretch.low_w
             self._settle(stretch.trough_w(reading.noise_w), max(allowed_w / 2, reading.noise_w))
             self.step_w *= held or now < self._swung_at + MEMORY_S
         elif stretch.cap_w >= self.trough_w:  # Otherwise a lower cap, such as an event's, hides it.
