@@ -24,6 +24,8 @@ from wattlease.model.timing import LeaseTime
 
 AT_ONCE = 1000
 """The most jobs that are paused for this together. Each has an agent read 20 times a second."""
+SERVERS_FOR_EACH = 50
+"""A very large site pauses one job for this many servers, which shortens its start by minutes."""
 WATCHED_AT_ONCE = 64
 """Fewer of an event's slices are read together, since its orders need the agents' time."""
 RETURN_S = 6.0
@@ -222,7 +224,7 @@ class StopProber:
             frozen = order[~(sliced | slow)[order]]
             frozen = frozen[: enough(steps_w[frozen], left_w)]
             rows, left_w = [*rows, *frozen.tolist()], left_w - float(steps_w[frozen].sum())
-        for row in rows[: max(AT_ONCE - len(self._open), 0)]:
+        for row in rows[: max(_at_once(snapshot) - len(self._open), 0)]:
             self._tries.note(self._ask(snapshot, row, pause=True), snapshot.now)
         # Slices that have yet to end have the room that new ones would need.
         if sliced[order].any() and left_w > 0 and not (self._batch or (stopped & sliced).any()):
@@ -272,6 +274,10 @@ class StopProber:
         self._grants.give(server, question.task)
 
 
+def _at_once(snapshot: SiteSnapshot) -> int:
+    return max(AT_ONCE, snapshot.inventory.count // SERVERS_FOR_EACH)
+
+
 def _even(
     snapshot: SiteSnapshot, rows: Ints, most_w: float, room_w: float
 ) -> tuple[list[int], float]:
@@ -281,7 +287,7 @@ def _even(
     than the peak of them all. Many small jobs need less: each workload is even by itself, and there
     is room for the gaps that chance would leave within them.
     """
-    rows, draws, units = rows[: 2 * AT_ONCE], snapshot.draws, snapshot.units
+    rows, draws, units = rows[: 2 * _at_once(snapshot)], snapshot.draws, snapshot.units
     rated = draws.as_rated
     pulses = rated.pulses(units, snapshot.inventory.peak_w, snapshot.has_job)[rows]
     workloads = snapshot.allocations.workload[units.heads[rows]]
@@ -302,7 +308,7 @@ def _even(
         chosen.append(row)
         total_w += pulse_w
         all_w, squares, needed_w = all_w + height_w, squares + height_w**2, with_it_w
-        if all_w >= most_w or len(chosen) >= AT_ONCE:
+        if all_w >= most_w or len(chosen) >= _at_once(snapshot):
             break
     return chosen, max(needed_w, 1.0) if chosen else 0.0
 
