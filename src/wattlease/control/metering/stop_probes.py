@@ -38,6 +38,8 @@ ANSWER_S = 14.0
 """An answer takes up to 10 s from the stop, and may have to be asked for again."""
 ROOM_S = 4.0
 """Slices wait this long for raises to give back the ramp's room. Then fewer are chosen."""
+NEARLY_ALL = 0.9
+"""Of the ramp's room. Jobs that are starting always have a little of it."""
 SHARED_AGAIN_S = 1800.0
 """A shared server's tenants change, so its stop is measured again about this often."""
 LEAST_SPAN = 10
@@ -84,7 +86,7 @@ class StopProber:
         self._again_at = np.full(allocations.inventory.count, NEVER)
         """By shared server. Until it has been measured again, its last figures count."""
         self._due = False
-        self._looked_at = LONG_AGO
+        self._looked_at, self._waited_since = LONG_AGO, NEVER
 
     @property
     def busy(self) -> bool:
@@ -229,10 +231,26 @@ class StopProber:
         # Slices that have yet to end have the room that new ones would need.
         if sliced[order].any() and left_w > 0 and not (self._batch or (stopped & sliced).any()):
             order = order[sliced[order]]
+            if self._awaits_saves(snapshot, float(steps_w[order].sum()), room_w):
+                return
             free_w = self._ramp.room_for_slices_w(float(steps_w[order[0]]), snapshot.now)
             rows, self._ripple_w = _even(snapshot, order, left_w, min(free_w, room_w))
             for row in rows:
                 self._ask(snapshot, row, pause=True)
+
+    def _awaits_saves(self, snapshot: SiteSnapshot, owed_w: float, room_w: float) -> bool:
+        """Smoothed swings leave half of the ramp, and saves would take half of that again.
+
+        A batch grows with the square of its room, so a long queue lets those saves end first.
+        """
+        now, wanted_w = snapshot.now, NEARLY_ALL * room_w
+        crowded = len(snapshot.smoothed.servers) > 0 and owed_w > room_w
+        if not crowded or now > self._waited_since + ROOM_S:
+            self._waited_since = NEVER
+            return False
+        waits = self._ramp.room_for_slices_w(wanted_w, now) < wanted_w
+        self._waited_since = min(self._waited_since, now) if waits else NEVER
+        return waits
 
     def _ask(self, snapshot: SiteSnapshot, row: int, pause: bool) -> Ints:
         """Ask about each part of a unit. Returns the servers that are paused for it."""
