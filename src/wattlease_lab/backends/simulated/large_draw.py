@@ -81,7 +81,8 @@ def _beside(large: JobGroup, scenario: Scenario, kind: ServerGroup) -> Iterator[
     """The scenario's jobs, less the gangs on this type and those that no longer fit."""
     free, own = kind.count - large.nodes, scenario.jobs_on(kind.name)
     for job in scenario.jobs:
-        if job not in own or (job.nodes == 1 and job.arrive_s is not None):
+        arrives = job.nodes == 1 and job.arrive_s is not None and large.nodes < kind.count
+        if job not in own or arrives:
             yield job
         elif job.nodes == 1 and free:
             yield replace(job, count=min(job.count, free))
