@@ -14,7 +14,7 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks.baseline import BASELINE_S, tolerance
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.record import DrillRecord, EventSent, FaultLine, LimitSent
+from wattlease_lab.record import DrillRecord, EventSent, FaultLine, LimitSent, MeterTrace
 
 FEW_METERS_ERROR = 0.025
 """Over the root of their number. Two meters keep most of their bias, and some of their noise."""
@@ -93,19 +93,30 @@ def _stale(
 def _off(
     plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], event: EventRecord
 ) -> str | None:
+    servers = plan.scenario.servers // (1 if sent.hall is None else plan.scenario.site.halls)
+    range_w = event.baseline_range_w or (event.baseline_w, event.baseline_w)
+    return off_the_truth(record.meter, sent.hall, servers, spans, range_w)
+
+
+def off_the_truth(
+    meter: MeterTrace,
+    hall: int | None,
+    servers: int,
+    spans: list[Span],
+    range_w: tuple[float, float],
+) -> str | None:
     inside, around = (
-        np.concatenate([record.meter.between(a - by_s, b).power_w(sent.hall) for a, b in spans])
+        np.concatenate([meter.between(a - by_s, b).power_w(hall) for a, b in spans])
         for by_s in (0.0, UNSEEN_S)
     )
     if not len(inside):
         return None
     true_w = float(inside.mean())
-    servers = plan.scenario.servers // (1 if sent.hall is None else plan.scenario.site.halls)
     error = max(tolerance(servers), min(FEW_METERS_ERROR / sqrt(max(servers, 1)), 0.02))
     allowed_w = error * true_w + float(np.ptp(around)) * LAG_S / BASELINE_S
-    least_w, most_w = event.baseline_range_w or (event.baseline_w, event.baseline_w)
+    least_w, most_w = range_w
     if not least_w - allowed_w <= true_w <= most_w + allowed_w:
-        stated = f"{event.baseline_w / 1e6:.6g} MW ({least_w / 1e6:.6g} to {most_w / 1e6:.6g})"
+        stated = f"{least_w / 1e6:.6g} to {most_w / 1e6:.6g} MW"
         return f"is {stated}, and the true one {true_w / 1e6:.6g} MW"
     return None
 

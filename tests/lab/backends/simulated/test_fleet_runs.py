@@ -4,11 +4,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.lab.backends.simulated.planted import replica
 from tests.lab.backends.simulated.sites import site
+from wattlease.control.leader import Leader
+from wattlease.control.ramp.book import RampBook
+from wattlease.control.replica import Replica
 from wattlease.model import api
+from wattlease.model.shares import SiteOutlook
 from wattlease_lab.backends.simulated.fleet.draw import draw_fleet
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan, load_any_plan
 from wattlease_lab.backends.simulated.fleet.run import FleetRun
+from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.record import EventAnswer, FaultLine
 from wattlease_lab.scenario.fleets import FleetScenario, ScenarioSite
 from wattlease_lab.scenario.loads import busy_mw
@@ -18,9 +24,10 @@ SITE = site(4)
 EVENT = ScenarioEvent("e", 10, deadline_s=10, hold_s=5, drop_mw=0.3 * busy_mw(SITE))
 
 
-def three_sites(*faults, event=EVENT, duration_s=26):
+def three_sites(*faults, event=EVENT, duration_s=26, standard="drill", **planted):
     sites = (ScenarioSite(SITE, round_trip_ms=300),) * 3
-    return FleetRun(FleetPlan(FleetScenario("f", 1, duration_s, sites, (event,), faults)))
+    scenario = FleetScenario("f", 1, duration_s, sites, (event,), faults)
+    return FleetRun(FleetPlan(scenario, standard), **planted)
 
 
 @pytest.mark.full
@@ -53,7 +60,7 @@ def test_a_cut_site_takes_no_share_and_the_fleet_elects_a_new_leader():
 def misheard(run, change):
     """The fleet is asked for something else than its client believes."""
     ask = run.clients.ask
-    run.clients.ask = lambda request, *rest: ask(change(request), *rest)
+    run.clients.ask = lambda request, *rest, **named: ask(change(request), *rest, **named)
     return run.play().violations[0]
 
 
@@ -74,3 +81,46 @@ def test_a_share_that_outlives_its_cancel_is_caught():
     run = three_sites(event=replace(EVENT, hold_s=100, cancel_s=13), duration_s=35)
     found = misheard(run, change)
     assert (found.rule, "held a share" in found.message) == ("shares", True)
+
+
+class InflatesItsBaseline(Replica):
+    def _handle(self, request, caller, reply, now):
+        def inflated(outcome):
+            outlook = msgspec.json.decode(outcome, type=SiteOutlook)
+            facts = replace(outlook.facts, baseline_w=1.03 * outlook.facts.baseline_w)
+            reply(msgspec.json.encode(replace(outlook, facts=facts)))
+
+        is_poll = isinstance(request, api.GetOutlook)
+        super()._handle(request, caller, inflated if is_poll else reply, now)
+
+
+class BooksNothing(RampBook):
+    def grant(self, claims, *rest):
+        claims.watts[:] = 0
+        return super().grant(claims, *rest)
+
+
+UNBOOKED = replica(leader_type=type("BrokenLeader", (Leader,), {"book_type": BooksNothing}))
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("planted", "rule"), [(InflatesItsBaseline, "target"), (UNBOOKED, "ramp book")]
+)
+def test_a_bug_in_the_sites_is_caught_though_the_event_is_kept(planted, rule):
+    run = three_sites(standard="budget", parts=Parts(replica=planted))
+    assert {each.rule for each in run.play().violations} == {rule}
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(("for_s", "rules"), [(0.001, {"offer"}), (5, set())])
+def test_a_refused_offer_is_excused_only_by_a_cut_that_kept_the_fleet_waiting(for_s, rules):
+    def greedy(request):
+        takes = isinstance(request, api.SubmitEvent) and request.event.id != "e"
+        return api.SubmitEvent(replace(request.event, drop_mw=99)) if takes else request
+
+    cut = ScenarioFault("cut", "link", at_s=10.2, for_s=for_s, site=1)
+    run = three_sites(cut, event=replace(EVENT, drop_mw=99, take_offer=True), standard="budget")
+    ask = run.clients.ask
+    run.clients.ask = lambda request, *rest, **named: ask(greedy(request), *rest, **named)
+    assert {each.rule for each in run.play().violations} == rules

@@ -9,9 +9,10 @@ import msgspec
 from wattlease import raft
 from wattlease.fleet.replica import FleetReplica
 from wattlease.fleet.state import first_snapshot
-from wattlease.model.api import Caller, Outcome, Problem, Request, SetShare
+from wattlease.model.api import Caller, Outcome, Problem, Request, SetShare, SubmitEvent
 from wattlease.replication.wire import BetweenReplicas
 from wattlease_lab.backends.simulated.cluster import SimCluster
+from wattlease_lab.backends.simulated.fleet.links import LinkWatch
 from wattlease_lab.backends.simulated.replicas import ReplicaProcess, SimReplicas
 from wattlease_lab.backends.simulated.world import World
 from wattlease_lab.scenario.fleets import FleetScenario
@@ -36,8 +37,12 @@ class SimFleet(SimReplicas["FleetProcess"]):
     ) -> None:
         super().__init__(world, fleet_of(scenario))
         self.sites, self.replica, self._round_trips_s = sites, replica, scenario.round_trips_s
+        self.links = {name: LinkWatch(cluster) for name, cluster in sites.items()}
         self.on_share_answered: Callable[[], None] = lambda: None
         """For the oracle, since a site may lose its controllers just after it has answered."""
+        self.on_share_sent: Callable[[], None] = lambda: None
+        self.shares_held_until = self.events_lost_until = 0.0
+        """Until then shares stay on their way while polls get through, and events never arrive."""
         members = [raft.Member(each.name, each.address) for each in self.site.controllers]
         disk = raft.genesis(members, first_snapshot(world.calendar()))
         self.controllers = [FleetProcess(self, each.name, disk.copy()) for each in members]
@@ -67,13 +72,35 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
         self.effect()
         if site not in self._cluster.sites:  # Nothing listens at the addresses that it was given.
             return
-        self._cluster.carry(self.name, site, self._reach_site, self.life, number, site, request)
+        fleet, message = self._cluster, (self._reach_site, self.life, number, site, request)
+        fleet.links[site].asked(request)
+        if (
+            isinstance(request, SetShare)
+            and (held_s := fleet.shares_held_until - self.world.now) > 0
+        ):
+            self.world.after(held_s, fleet.carry, self.name, site, *message)
+        else:
+            fleet.carry(self.name, site, *message)
+        if isinstance(request, SetShare):
+            fleet.on_share_sent()
+
+    def request(self, request: Request, *rest: Any, **named: Any) -> None:
+        if not isinstance(request, SubmitEvent) or self.world.now > self._cluster.events_lost_until:
+            super().request(request, *rest, **named)
 
     def _reach_site(self, life: int, number: int, site: str, request: Request) -> None:
         def reply(outcome: Outcome) -> None:
             if isinstance(request, SetShare):
                 self._cluster.on_share_answered()
-            self._cluster.carry(site, self.name, self.call, life, self._answered, number, outcome)
+            link = self._cluster.links[site]
+            report = link.report_in(request, outcome)
+
+            def arrive() -> None:
+                if not (isinstance(outcome, Problem) and outcome.code == "unavailable"):
+                    link.answered(request, report)
+                self.core.site_answered(number, outcome, self.clock.read())
+
+            self._cluster.carry(site, self.name, self.call, life, arrive)
 
         cluster = self._cluster.sites[site]
         if not (listening := [each for each in cluster.controllers if each.alive]):
@@ -82,6 +109,3 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
         leader, stray = cluster.leader(), self.rng.random() < STRAY_SHARE
         asked = self.rng.choice(listening) if stray or leader is None else leader
         asked.call(asked.life, asked.request, request, reply, _FLEET)
-
-    def _answered(self, number: int, outcome: Outcome) -> None:
-        self.core.site_answered(number, outcome, self.clock.read())

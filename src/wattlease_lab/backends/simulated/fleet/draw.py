@@ -40,6 +40,8 @@ def draw_fleet(seed: int) -> FleetPlan:
     plan = _wild(rng, plan) if rng.random() < 0.5 else _budgeted(rng, plan)
     plan = _with(plan, *_sites_own_faults(rng, plan.scenario), *_local_events(rng, plan))
     plan = _with(plan, *_upsets(rng, plan))
+    if plan.standard == "wild" and rng.random() < 0.3:
+        plan = _with(plan, FleetMishap("strand", rng.choice(events).at_s - 0.01, 8.0))
     # A whole number comes back from a file as a float, which would change a stored plan's run.
     return msgspec.json.decode(msgspec.json.encode(_finish(plan)), type=FleetPlan)
 

@@ -141,6 +141,25 @@ class FleetMishaps:
         leader.arm(effects, lambda: self._faults.strike("kill", leader.name, mishap.for_s / 2))
         self._world.after(mishap.for_s / 2, leader.disarm)
 
+    def _strand(self, mishap: FleetMishap) -> None:
+        """The leader dies with holds undecided, and its client takes seconds to ask again.
+
+        The successor releases those holds meanwhile, but the sites hear of that only afterwards.
+        """
+        fleet, world = self._fleet, self._world
+
+        def fall() -> None:
+            self._faults.strike("kill", self._leader().name, mishap.for_s)
+            fleet.events_lost_until = world.now + self._rng.uniform(3, 6)
+            fleet.shares_held_until = fleet.events_lost_until + self._rng.uniform(0, 2)
+
+        def fall_once() -> None:
+            fleet.on_share_sent = lambda: None
+            world.after(0, fall)
+
+        fleet.on_share_sent = fall_once
+        world.after(mishap.for_s, setattr, fleet, "on_share_sent", lambda: None)
+
     def _slow_disk(self, mishap: FleetMishap) -> None:
         """Entries commit late."""
         slow_s = self._rng.choice((0.1, 0.5, 3))

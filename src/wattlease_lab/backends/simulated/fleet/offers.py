@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
+from wattlease_lab.backends.simulated.fleet.links import LinkWatch
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
 from wattlease_lab.backends.simulated.fleet.upsets import NOTICED_S
 from wattlease_lab.checks.findings import offer_id
@@ -9,29 +11,54 @@ from wattlease_lab.checks.outages import Span
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.record import DrillRecord, FaultLine
 
+SILENT_S = 0.9
+"""A fleet waits at least this long for a site: nearly half of the shortest deadline drawn."""
 
-def overtaken(plan: FleetPlan, record: DrillRecord) -> Iterator[str]:
+
+def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator[str]:
     """The ids of events whose offer counted on a site that was lost before the offer was answered.
 
-    A site that has not answered must be counted at its peak, so that refusal is the right one.
+    Such a site must be counted at its peak, so that refusal is the right one. But the offer may
+    shrink by no more than the span from that site's idle power to its peak.
     """
     events = {each.sent.id: each for each in exchanges(record.history)}
     for name, first in events.items():
-        if (taken := events.get(offer_id(name))) and any(
-            from_s <= taken.answer.t_s and first.sent.t_s <= until_s
-            for from_s, until_s in _losing_a_site(plan, record)
-        ):
-            yield name
+        if taken := events.get(offer_id(name)):
+            talks = first.sent.t_s, taken.answer.t_s
+            lost_w = sum(
+                kind.count * (kind.peak_w - kind.idle_w)
+                for site, link in enumerate(fleet.links.values())
+                if _overlaps(talks, _upsets(plan, site))
+                or (_overlaps(talks, _link_faults(plan, record, site)) and _was_silent(link, talks))
+                for kind in plan.scenario.sites[site].template.server_types
+            )
+            shrunk_mw = (first.answer.feasible_mw or 0.0) - (taken.answer.feasible_mw or 0.0)
+            if lost_w and shrunk_mw * 1e6 <= lost_w:
+                yield name
 
 
-def _losing_a_site(plan: FleetPlan, record: DrillRecord) -> Iterator[Span]:
+def _overlaps(talks: Span, spans: Iterator[Span]) -> bool:
+    return any(from_s <= talks[1] and talks[0] <= until_s for from_s, until_s in spans)
+
+
+def _was_silent(link: LinkWatch, talks: Span) -> bool:
+    return _overlaps(talks, ((a, b) for a, b in link.waits() if min(b, talks[1]) - a >= SILENT_S))
+
+
+def _link_faults(plan: FleetPlan, record: DrillRecord, site: int) -> Iterator[Span]:
     """When a site that was in reach may go out of it. A bad link can do that at any moment."""
     for fault in record.lines(FaultLine):
-        if fault.phase == "begin" and fault.target in ("link", "controller"):
+        if (fault.phase, fault.site) == ("begin", site) and fault.target in ("link", "controller"):
             yield fault.t_s, fault.t_s
-    for mishap in (each for each in plan.mishaps if each.site is not None):
-        end_s = mishap.at_s + mishap.for_s
-        spans = {"weather": (mishap.at_s, end_s), "restore": (end_s, end_s)}
-        yield spans.get(
-            mishap.kind, (mishap.at_s, mishap.at_s + NOTICED_S * (mishap.kind == "step"))
-        )
+    for mishap in plan.mishaps:
+        if mishap.site == site and mishap.kind in ("weather", "stall", "one_way"):
+            yield mishap.at_s, mishap.at_s + mishap.for_s * (mishap.kind == "weather")
+
+
+def _upsets(plan: FleetPlan, site: int) -> Iterator[Span]:
+    """When a site may stop taking shares, though it still answers."""
+    for mishap in (each for each in plan.mishaps if each.site == site):
+        if mishap.kind == "restore":
+            yield mishap.at_s + mishap.for_s, mishap.at_s + mishap.for_s
+        elif mishap.kind in ("withdraw", "leave", "force_out", "step"):
+            yield mishap.at_s, mishap.at_s + NOTICED_S * (mishap.kind == "step")

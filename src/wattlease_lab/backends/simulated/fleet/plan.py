@@ -13,7 +13,16 @@ from wattlease_lab.scenario.fleets import FleetScenario
 
 UpsetKind = Literal["withdraw", "leave", "force_out", "skew", "step"]
 MishapKind = Literal[
-    "weather", "stall", "one_way", "depose", "doze", "trip", "slow_disk", "restore", UpsetKind
+    "weather",
+    "stall",
+    "one_way",
+    "depose",
+    "doze",
+    "trip",
+    "strand",
+    "slow_disk",
+    "restore",
+    UpsetKind,
 ]
 
 

@@ -14,6 +14,7 @@ from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.fleet import baselines
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
 from wattlease_lab.backends.simulated.fleet.offers import overtaken
@@ -21,7 +22,9 @@ from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, 
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
+from wattlease_lab.backends.simulated.judging import check_beliefs
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.restores import Restorer
 from wattlease_lab.backends.simulated.run import (
     HEAL_S,
@@ -40,7 +43,7 @@ from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.driver import script
 from wattlease_lab.driver.clients import ClientContext
 from wattlease_lab.fleet_record import sum_records
-from wattlease_lab.record import DrillRecord
+from wattlease_lab.record import DrillRecord, EventSent
 from wattlease_lab.scenario.genesis import Genesis
 
 SITE_READ_EVERY_S = 1.0
@@ -160,7 +163,7 @@ class FleetRun:
     def _conclude(self, stop: Finding | None) -> Outcome:
         plan, records = self._plan, list(map(record_of, self.sites, self._site_clients))
         self.record = sum_records(records, self.fleet.history)
-        judgement = self._judge()
+        judgement = self._judge(records)
         findings = judgement.findings
         if stop:
             findings = [stop, *(each for each in findings if each.rule != "incomplete")]
@@ -177,7 +180,7 @@ class FleetRun:
             list(windows.verdicts_of_kept(self.record.meter, self._grid.commitments)),
         )
 
-    def _judge(self) -> Judgement:
+    def _judge(self, records: list[DrillRecord]) -> Judgement:
         terms, grid, meter = script.terms_of(self._scenario), self._grid, self.record.meter
         if not self._careful:
             return judge(self.record, terms)
@@ -191,8 +194,18 @@ class FleetRun:
         findings = [each for each in judgement.findings if not self._is_misjudged(each)]
         judgement.findings = self._with_first_beats(findings, terms)
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
-        judgement.findings += (x for each in self.sites for x in each.envelope_oracle.findings)
+        in_budget = self._plan.standard == "budget"
+        judgement.findings += baselines.check(self.fleet, self.record, records, in_budget)
+        for cluster, record in zip(self.sites, records, strict=True):
+            judgement.findings += self._check_site(cluster, record)
         return judgement
+
+    def _check_site(self, cluster: SimCluster, record: DrillRecord) -> Iterator[Finding]:
+        """Its record gains the fleet's requests, since any of those may have held it down."""
+        asked = (x for x in self.record.lines(EventSent) if x.site is None)
+        record = DrillRecord(record.meter, [*asked, *record.history])
+        for each in check_beliefs(SimPlan(cluster.genesis.scenario, "budget"), record, cluster, []):
+            yield replace(each, message=f"{cluster.site.name}: {each.message}")
 
     def _is_misjudged(self, finding: Finding) -> bool:
         """The record's checks sum every site, so `windows` judges an event that is for fewer."""
@@ -221,7 +234,7 @@ class FleetRun:
 
     def _excused(self, finding: Finding) -> bool:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
-        lost_a_site = tuple(f"{name}: " for name in overtaken(self._plan, self.record))
+        lost_a_site = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
         if self._careful and finding.rule == "offer" and finding.message.startswith(lost_a_site):
             return True
         upsets, commitments = self._upsets, self._grid.commitments

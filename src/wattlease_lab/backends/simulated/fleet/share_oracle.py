@@ -30,16 +30,19 @@ class _SiteShares:
         self._cluster, self.name = cluster, cluster.site.name
         kinds = cluster.genesis.scenario.server_types
         self._peak_mw = sum(kind.count * kind.peak_w for kind in kinds) / 1e6
-        self._commit_index = 0
+        self._read = 0, False
         self.logged: list[CommitmentSpan] = []
         self._forgotten: list[CommitmentSpan] = []
         """Those that a restore took out of its log. Only the meter can hold it to them."""
 
-    def look(self) -> None:
-        """With no controller that is up to date, its log still says what it last did."""
+    def look(self, between_steps: bool) -> None:
+        """With no controller that is up to date, its log still says what it last did.
+
+        In mid-step a controller may have applied only some committed entries, so it is read again.
+        """
         for controller in self._cluster.controllers:
-            if controller.alive and controller.health.commit_index > self._commit_index:
-                self._commit_index = controller.health.commit_index
+            if controller.alive and (controller.health.commit_index, between_steps) > self._read:
+                self._read = controller.health.commit_index, between_steps
                 self.logged = [
                     CommitmentSpan(self._time_of(since), self._time_of(until), owed_w / 1e6)
                     for name, event in controller.core.ledger.state.events.items()
@@ -49,7 +52,7 @@ class _SiteShares:
 
     def begin_history(self) -> None:
         self._forgotten += self.logged
-        self._commit_index = 0
+        self._read = 0, False
 
     def most_mw(self, t_s: float) -> float:
         spans = (*self.logged, *self._forgotten)
@@ -79,14 +82,14 @@ class ShareOracle:
         self._needed_s = 0.0
         self._look()
 
-    def read_logs(self) -> None:
+    def read_logs(self, between_steps: bool = False) -> None:
         for site in self.sites:
-            site.look()
+            site.look(between_steps)
 
     def _look(self) -> None:
         self._world.after(LOOK_S, self._look)
         now_s = self._world.t_s
-        self.read_logs()
+        self.read_logs(between_steps=True)
         owing = [each for each in self._commitments if now_s < each.end_s]
         for commitment in filter(self._knows_sites_of, self._commitments):
             if not (commitment.amending or self._upsets.saw_a_step(commitment)):

@@ -1,0 +1,50 @@
+"""A fleet's baseline must be the sum of its sites' newest reports, and each of those true.
+
+The drill's check has to guess which seconds each site had free, so it gives only misses here.
+"""
+
+from collections.abc import Iterator, Sequence
+from math import isclose
+
+from wattlease_lab.backends.simulated.baselines import off_the_truth
+from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
+from wattlease_lab.backends.simulated.fleet.links import BaselineReport, LinkWatch
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.checks.windows import Exchange, exchanges
+from wattlease_lab.record import DrillRecord
+
+UNLOGGED_S = 3.0
+"""A report that reached the fleet's leader this lately may have been lost with that leader."""
+UNLOGGED_SHARE = 0.004
+"""A baseline that has moved by less than this need not have been logged again."""
+
+
+def check(
+    fleet: SimFleet, record: DrillRecord, records: Sequence[DrillRecord], in_budget: bool
+) -> Iterator[Finding]:
+    """`records` are the sites'. Past the budget a report may reach only a deposed leader."""
+    leader = fleet.leader()
+    splits = leader.core.state.splits if leader else {}
+    meters = {site: each.meter for site, each in zip(fleet.sites, records, strict=True)}
+    for event in exchanges(record.history):
+        stakes, problems = splits.get(event.sent.id, {}), []
+        total_w = sum(stake.baseline_w for stake in stakes.values())
+        if stakes and not isclose(total_w, event.answer.baseline_mw * 1e6):
+            problems.append("is not the sum of its sites'")
+        for site, stake in stakes.items():
+            link, servers = fleet.links[site], len(fleet.sites[site].site.servers)
+            heard = (report for at_s, report in link.heard() if at_s <= event.answer.t_s)
+            used = max((x for x in heard if x.baseline_w == stake.baseline_w), default=None)
+            if used is None:
+                problems.append(f"has a figure that {site} never reported")
+            elif in_budget and _is_stale(used, link, event):
+                problems.append(f"rests on {site}'s report of {used.made_s:.1f} s, not its newest")
+            elif off := off_the_truth(meters[site], None, servers, used.spans, used.range_w):
+                problems.append(f"at {site} {off}")
+        yield from (Finding("target", f"{event.sent.id}: its baseline {x}") for x in problems)
+
+
+def _is_stale(used: BaselineReport, link: LinkWatch, event: Exchange) -> bool:
+    known = (report for at_s, report in link.heard() if at_s < event.sent.t_s - UNLOGGED_S)
+    newest = max([used, *known])
+    return not isclose(newest.baseline_w, used.baseline_w, rel_tol=UNLOGGED_SHARE)
