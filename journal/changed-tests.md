@@ -29,8 +29,8 @@ With the remedies, the oracle finds two runs of the first 224 in which a drop co
 
 ## Looser, with a reason
 
-- **A fleet's refused offer** is excused if a site is lost between the two requests. That refusal is right, since a silent site counts at its peak. The excuse is wider than its reason: it covers any site, any shortfall and a bad link's whole spell. Drills do not have it.
-- **A fleet's baselines** give only misses in random runs. A site's do too, but a site has a second, exact check, and a fleet has none. A fleet's runs also ignore their sites' oracles of loads and of rises.
+- **A fleet's refused offer** is excused if a site is lost between the two requests. That refusal is right, since a silent site counts at its peak. The excuse was wider than its reason: it covered any site, any shortfall and a bad link's whole spell. It has [been narrowed](fleet-evidence.md#stricter-checks). Drills do not have it.
+- **A fleet's baselines** give only misses in random runs. A site's do too, but a site has a second, exact check, and a fleet had none. A fleet's runs also ignored their sites' oracles of loads and of rises. They [now have all three](fleet-evidence.md#stricter-checks).
 - **`checks/held.py`** allows for boots, and for a move before the start that lowered the scope. Any fall counts as lowering it, however small. `checks/baseline.py` keeps its tolerances.
 
 ## As strict as before

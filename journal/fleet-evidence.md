@@ -28,3 +28,22 @@ The load at a limit's start came from the last polls. With no leader, or with th
 Each site already logs its load at the start of each hold, for its own report. That figure now comes with the share's seconds, however late they are fetched. The fleet logs the sum before the first second of the window, since the energy that overlapping events share depends on it.
 
 A site with no hold has no such entry. It counts at the first baseline that it reports after the start. A later leader can only read that later, so such a sum may lower the logged one, and never raises it.
+
+## Stricter checks
+
+Random fleets now hold each site to the oracles of its baselines, its loads and its book of rises. The simulator also notes what passes over each link, which makes two more checks exact.
+
+- A fleet's baseline must be the sum of figures that its sites really reported. Each must be true of the seconds that it came from, and inside the budget it must be the newest.
+- A refused offer needs a site that was upset, or that had a fault and truly kept the fleet waiting for 0.9 s. The offer may shrink only by that site's span from idle to peak. A cut of a millisecond used to excuse any refusal.
+
+The oracle of shares had a false alarm, in seed 50060. It read a site's ledger in mid-step, when only some committed entries had been applied, and did not look again until the next commit.
+
+No random run had ever caught a leader that counts on a hold which it has only seen listed. Simulated clients asked again within a second, so a successor never came to release undecided holds. A new mishap loses the client's requests for 3 to 6 s after the leader dies, and holds the release back until later. All five weakened rules are now caught, on seeds from 60001, and each of those seeds passes with the real code.
+
+| weakened rule | runs until it was caught |
+| --- | --- |
+| A hold expires while in doubt | 1 |
+| Shares have no version | 2 |
+| Loosen before the commit | 6 |
+| Release on a timeout | 13 |
+| Count on a hold that was only listed | 13 of those with the new mishap, which was the 67th seed |

@@ -43,3 +43,24 @@ New progress is proof only if no dump of the program's own was due. While a job 
 Each `--checkpoint exit` job is stopped once more, and backs an offer of parking after about 145 s where it took 60. Both orders must bring progress, so a program that often has nothing new fails its rehearsal more often.
 That costs offers, and no work. During the rehearsal the check runs when a kept file has changed, for at most a fifth of the supervisor's time.
 The simulator's programs still pass at their first order.
+
+## Rehearsals that are held up
+
+A model tester killed the leader every 6 s for over two minutes, in an event, while twelve real programs rehearsed. One passed and had no checkpoint. Another, which never saves, lost 170 s of work. Each stop claims room in the ramp for the job's return, and that site had room for two at a time. Tracing it found three faults, each of which now has a test that failed first.
+
+| fault | the rule now |
+| --- | --- |
+| A new leader heard the answer to its predecessor's order. It logged the pass, but had to drop the checkpoint, so the first one was put off for a whole period | A pass is logged only with its checkpoint |
+| A rehearsal waited until no raise was waiting, which can be a whole recovery | It goes before raises, as a requested checkpoint does |
+| Each new leader asked the same two jobs first. They were waiting for a moment between dumps, and never finished within a term | Rehearsals that are left over from an earlier leader go by lot |
+
+The table has one real run in each row.
+
+| | mean time until a program had been stopped and resumed once | work lost by the one that never saves |
+| --- | --- | --- |
+| no kills, before | 97 s | 87 s |
+| kills, before | 127 s | 157 s |
+| kills, with the first two rules | 127 s | 152 s |
+| kills, with all three | 112 s | 125 s |
+
+The first guess, that raises were in the way, was a real fault, but not this run's. The queue itself remains. To skip it would break the ramp limit, and never to tell a late program would leave one that obeys with no checkpoint at all. So the manual says that rehearsals take turns.

@@ -153,3 +153,17 @@ def test_a_rehearsal_does_not_wait_for_the_rest_of_the_site_to_ramp_back():
     live.wait(REHEARSAL_S + 5)
     assert job(live).checkpoint
     assert live.status().work_share < 0.99
+
+
+def test_slow_rehearsals_that_each_new_leader_begins_again_do_not_keep_out_a_quick_one():
+    live = LiveSite(4, jobs=(), layout={"storage_gb_per_s": 100})
+    slow = JobSpec("work", checkpoint="exit", on_exit=RULE, checkpoint_gb=3000)
+    live.ask(api.SubmitJob("slow", slow))
+    live.wait(2)
+    submit(live)
+    live.wait(REHEARSAL_S)
+    asked = set()
+    for _ in range(8):
+        fail_over(live)
+        asked |= {each.job.id for each in live.leader.jobs.checkpoints.attempts.values()}
+    assert "j" in asked or job(live).checkpoint

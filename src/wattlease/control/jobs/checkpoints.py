@@ -103,6 +103,7 @@ class Checkpoints:
         self._routine_after = np.full(count, LONG_AGO)
         self._released_at = np.full(count, LONG_AGO)
         self._requested_token = np.zeros(count, np.uint32)
+        self._lots = np.random.default_rng(self.server_table.term).random(count)
         self._attempting = np.zeros(count, bool)
         self._unreleased = np.zeros(count, bool)
         """It was told to hold for a move that is now off, so its release is a rise."""
@@ -253,7 +254,11 @@ class Checkpoints:
         heads = heads[self._routine_after[heads] <= now]
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return
-        heads = heads[np.lexsort((-overdue_s[heads], ~rehearsing[heads], ~requested[heads]))]
+        # Rehearsals that an earlier leader left go by lot. In a fixed order, a slow one that each
+        # new leader begins again would keep out all those behind it.
+        inherited = rehearsing[heads] & (overdue_s[heads] > now - self.server_table.since)
+        lots = self._lots[heads] * inherited
+        heads = heads[np.lexsort((-overdue_s[heads], -lots, ~rehearsing[heads], ~requested[heads]))]
         flying = self._flying(now)
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
