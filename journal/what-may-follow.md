@@ -47,6 +47,7 @@ The first two counts are worked out, and the third is from the simulator. A word
 
 25 resumes were granted with 1.85 kW kept for failed caps, by the lasting chance of 0.6%. One round later the bound had added 8.9 kW of cover for them, by the first chance of 3.5%.
 The site showed as at risk and paused six jobs. Raises now need room for the cover by the bound's own sums, under the level at which the leader would cut.
+That alone starved a gang of six, which is launched all at once: the plan had made room for its level and no more, so the site sat 22% under its limit for ever. While a launch waits, the aim now leaves room for its cover.
 
 32 random small sites, eased every 2 s, then showed a second cause. A window may use its 3% of slack only once it has been open for 3 s, and if it is long. Both were worked out for the part with one target,
 so each amendment left a stub of the old part and a new-born one, and took the slack away from both. One site of 60 servers paused 16 as its limit was *raised*. Both now go by the whole window.

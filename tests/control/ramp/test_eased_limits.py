@@ -9,6 +9,7 @@ from tests.known.marks import require
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.levels import levels
 from wattlease.model import api
+from wattlease.model.standing import StandingLimitRequest
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -67,3 +68,19 @@ def test_no_batch_of_raises_takes_the_bound_to_where_it_is_cut_again(servers, pa
     assert follow_easing(live, limits_mw.tolist()) == ([], 0)
     live.wait(10)
     assert live.power_mw() > 0.0045 * servers - 0.006
+
+
+@pytest.mark.parametrize("limit_mw", [0.099, 0.1, 0.101])
+def test_the_plan_leaves_a_gang_room_for_the_cover_that_its_launch_needs(limit_mw):
+    live, risks = LiveSite(24, jobs=(JobGroup("work", 18),)), []
+    booked = live.ask(api.BookStandingLimit(StandingLimitRequest("feed", limit_mw, 10)))
+    require(booked.result == "accepted", booked.reason)
+    live.ask(api.SetLimit("feed", 1, limit_mw))
+    live.wait(14)
+    live.submit("gang", servers=6, pause="freeze", weight=2)
+    for _ in range(150):
+        live.wait(0.2)
+        risks += live.leader.governor.over
+    gang = live.leader.allocations.servers_of[19]
+    assert live.cluster.plant.physics.running[gang].all() and not risks
+    assert live.power_mw() > limit_mw - 0.006

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swings_within_w
 from wattlease.control.limits import Limit
+from wattlease.control.plan.cap_cover import launch_cover_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.slices import PERIOD_S
@@ -84,6 +85,8 @@ def levels(
     rise_w = aim_w + min(max(credit_j / REPAY_S, band_w), ceiling_w - aim_w - band_w)
     owed_w = min(max(credit_j / REPAY_S + band_w, aim_w - top_w), 0.0)
     at = max(limit.due, snapshot.now)
+    if cover_w := launch_cover_w(snapshot, scope, at):
+        aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
     bounds_w = rise_w, ceiling_w, top_w
     return Levels(
         limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, ripple_w, rippled_w, credit_j

@@ -4,16 +4,16 @@ from bisect import bisect_left
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess, fitting, select
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
 from wattlease.control.bounds.allowances import SIGMAS
-from wattlease.control.bounds.failed_caps import COMMON
+from wattlease.control.plan.cap_cover import cover_after_w, unproved_w
 from wattlease.control.plan.launches import in_one_go
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import LimitRoom
 from wattlease.control.ramp.releases import Releases
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.draws import failed_cap_chance, lasting_failed_cap_chance
+from wattlease.model.draws import lasting_failed_cap_chance
 from wattlease.model.timing import LeaseTime
 
 SOON_S = 30.0
@@ -95,25 +95,16 @@ def lasting_count(
 ) -> int:
     """How many of these raises leave the bound under the level at which the leader cuts again.
 
-    A server that is resumed, or whose unproved cap is moved, may draw more than its cap. The bound
-    covers that as soon as the order is given, so the raise needs room for its part of the cover.
     `peak_w` is what the ripple's peak has grown by after each raise.
     """
-    at, inventory = raises.servers, snapshot.inventory
-    draws, inside = snapshot.draws[at], inventory.within(room.scope)[at]
-    proved_w = snapshot.envelope.changes.proved_cap_w[at]
-    failed_w = draws.running_w(select(snapshot.running[at], proved_w, inventory.peak_w[at]))
-    extra_w = excess(failed_w - draws.running_w(raises.cap_w)).astype(float) * inside
-    chance = float(failed_cap_chance(snapshot.ratings, 0.0))
-    needed_w = np.cumsum(raises.level_w * inside + chance * extra_w) + peak_w
+    at = raises.servers
+    inside = snapshot.inventory.within(room.scope)[at]
+    extra_w = unproved_w(snapshot, at, raises.cap_w) * inside
+    left_w = room.uncovered_w - np.cumsum(raises.level_w * inside, dtype=float) - peak_w
 
     def too_much(last: int) -> bool:
-        before = room.cap_risk.plus(extra_w[:last], chance)
-        after = before.plus(extra_w[last : last + 1], chance)
-        one_w = extra_w[: last + 1].max() * (chance >= COMMON)
-        cover_w = max(after.deviations_w, after.whole_failures_w, one_w)
-        # A cap that is found to have failed counts in full, and the cover for the rest stays.
-        return bool(needed_w[last] + cover_w + before.deviations_w > room.uncovered_w)
+        cover_w = cover_after_w(room.cap_risk, extra_w[: last + 1], snapshot.ratings)
+        return bool(cover_w > left_w[last])
 
     return bisect_left(range(len(at)), True, key=too_much) if too_much(len(at) - 1) else len(at)
 

@@ -1,0 +1,45 @@
+"""The cover for failed caps that raises bring with them.
+
+A server that is resumed, or whose unproved cap is moved, may draw more than its cap. The bound
+covers that as soon as the order is given, so under a limit a raise needs room for the cover too.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, excess, select
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.failed_caps import COMMON, RiskSums
+from wattlease.control.plan.launches import unlaunched
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.draws import failed_cap_chance
+from wattlease.model.timing import LeaseTime, Ratings
+
+
+def unproved_w(view: SiteSnapshot, servers: Ints, cap_w: Floats) -> Floats:
+    """What each would draw beyond this cap, once raised to it, if the cap had no effect."""
+    draws, proved_w = view.draws[servers], view.envelope.changes.proved_cap_w[servers]
+    loosest_w = select(view.running[servers], proved_w, view.inventory.peak_w[servers])
+    return excess(draws.running_w(loosest_w) - draws.running_w(cap_w)).astype(float)
+
+
+def cover_after_w(risk: RiskSums, extra_w: Floats, ratings: Ratings) -> float:
+    """The room that a scope with this `risk` must have for failed caps, to raise more servers."""
+    chance = float(failed_cap_chance(ratings, 0.0))
+    before = risk.plus(extra_w[:-1], chance)
+    after = before.plus(extra_w[-1:], chance)
+    cover_w = max(after.deviations_w, after.whole_failures_w, extra_w.max() * (chance >= COMMON))
+    # A cap that is found to have failed counts in full, and the cover for the rest stays.
+    return float(chance * extra_w.sum() + cover_w + before.deviations_w)
+
+
+def launch_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> float:
+    """That room for the largest launch that is waiting, or 0 if none is.
+
+    Resumes can go a few at a time, as earlier caps are proved. A gang is launched all at once.
+    """
+    if not len(servers := np.flatnonzero(unlaunched(view) & view.inventory.within(scope))):
+        return 0.0
+    extra_w, row = unproved_w(view, servers, view.cap_w[servers]), view.units.row[servers]
+    largest = row == row[np.bincount(row, extra_w)[row].argmax()]
+    risk = RiskSums.of(confirmed(view, at).terms.risks, scope)
+    return cover_after_w(risk, extra_w[largest], view.ratings)
