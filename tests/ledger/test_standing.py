@@ -124,7 +124,7 @@ def test_a_gap_in_which_a_lower_limit_falls_due_is_kept_only_if_that_was_met_bef
 
 def test_a_day_with_no_leader_is_one_row_and_doubts_never_push_out_a_miss():
     fed = FedLimit()
-    fed.take(0, 50), fed.draw(0, 10, 60)
+    fed.take(0, 50), fed.draw(0, 6, 40), fed.draw(6, 10, 60)
     assert fed.draw(86_410, 86_420, 40).total.unknown_s == 86_400
     assert len(oldest_first(fed.record.rows)) == 21
     for second in range(86_420, 86_520):
