@@ -67,6 +67,16 @@ def test_the_lowest_floor_on_offer_is_met_in_time_through_a_failover(live):
     assert live.status().target_mw == pytest.approx(shown_floor)
 
 
+@pytest.mark.parametrize(("deadline_s", "due_s", "late"), [(4, 2.9, 1), (60, 57, 0)])
+def test_a_limit_that_was_long_on_its_way_is_promised_only_for_a_time_that_is_firm(
+    live, deadline_s, due_s, late
+):
+    book(live, deadline_s=deadline_s)
+    latest = send(live, 1, 0.8, sent_at=live.world.calendar(-3)).latest
+    assert (latest.due - latest.taken_at).total_seconds() == pytest.approx(due_s, abs=0.1)
+    assert shown(live).late == late
+
+
 def test_a_late_copy_or_a_bad_limit_leaves_what_was_in_force(live):
     book(live)
     send(live, 1, 1.2), send(live, 5, 0.8)
@@ -239,6 +249,7 @@ def test_bad_bookings_get_clear_errors(live):
     now, first = live.world.calendar(), book(live)
     assert "already passed" in book(live, name="past", end=now - timedelta(seconds=5)).message
     assert "within a year" in book(live, name="far", start=now + timedelta(days=400)).message
+    assert "leave it out" in book(live, name="ever", end=now.replace(year=9999, day=1)).message
     assert "no hall" in book(live, name="nowhere", hall="x").message
     assert book(live, 0.8).code == "conflict"
     assert replace(book(live), reach_mw=None) == replace(first, reach_mw=None)

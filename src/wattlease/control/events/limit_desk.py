@@ -114,8 +114,8 @@ class LimitDesk:
         aim_s = max(min(sent_s, at_s) + deadline_s, at_s)
         if record.watch is None:  # Its period may be still to come.
             aim_s = max(aim_s, record.start.timestamp())
-        due_s = max(aim_s, at_s + shed_s(deadline_s, snapshot.inventory.site.timing))
-        return TakenLimit(number, limit_w, at_s, aim_s, due_s)
+        needed_s = min(shed_s(deadline_s, snapshot.inventory.site.timing), self._commitments.lead_s)
+        return TakenLimit(number, limit_w, at_s, aim_s, max(aim_s, at_s + needed_s))
 
     def _entry(
         self, record: StandingRecord, limit: TakenLimit, snapshot: SiteSnapshot

@@ -24,6 +24,8 @@ from wattlease.model.standing import MAX_AT_ONCE, MAX_BOOKED, StandingLimitReque
 from wattlease.model.standing_views import StandingLimitView
 from wattlease.replication.clock import CalendarClock
 
+LONGEST = timedelta(days=100 * 365)
+"""An end in the year 9999 could not be shown in every time zone."""
 HALVINGS = 12
 """A search for the lowest floor that others can bear ends within 0.03% of the site's peak."""
 
@@ -120,6 +122,8 @@ def _start(request: StandingLimitRequest, at: datetime) -> datetime:
     start = max(request.start or at, at)
     if request.end and request.end <= at:
         raise ProblemError("invalid", "its end has already passed: check its times")
+    if request.end and request.end - at > LONGEST:
+        raise ProblemError("invalid", "its end is over 100 years away: leave it out for no end")
     if start - at > timedelta(seconds=MAX_NOTICE_S):
         raise ProblemError("invalid", "a standing limit must start within a year")
     return start.astimezone(UTC)

@@ -47,9 +47,8 @@ class MovingLimits:
         if not (logged or self.proposed or self.bands):
             return
         live = [x for x in logged.values() if not x.cancelled_at and now < self._end(x)]
-        ordered_w = {band.id: band.ordered_w for band in self.bands}
-        reordered = any(_ordered_w(x) != ordered_w.get(x.request.id) for x in live)
-        if now >= self._bands_until or reordered:
+        known = {(band.id, band.ordered_w) for band in self.bands}
+        if now >= self._bands_until or not known >= {(x.request.id, _ordered_w(x)) for x in live}:
             proposed = (x for x in self.proposed if x.request.id not in logged)
             self.bands = tuple(self.band(record, now) for record in (*live, *proposed))
             self._bands_until = min((now + HORIZON_STEP_S, *(x.limit.end for x in self.bands)))

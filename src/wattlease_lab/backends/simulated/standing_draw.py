@@ -9,7 +9,7 @@ from random import Random
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated import draw
-from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.plan import SimPlan, SiteMeterPlan
 from wattlease_lab.backends.simulated.reserve_draw import (
     BOOKED_S,
     calm_site,
@@ -32,13 +32,17 @@ def draw_standing_limits(seed: int) -> SimPlan:
     rng = Random(f"{seed} standing limits")
     wild = rng.random() < 0.4
     plan = calm_site(seed, rng, wild)
+    load_mw, meter = busy_mw(plan.scenario), None
+    if (own_rng := Random(f"{seed} standing limit's meter")).random() < 0.2:
+        meter = SiteMeterPlan(overhead_mw=load_mw * own_rng.uniform(0, 0.3))
+        load_mw += meter.overhead_mw
     deadline_s = rng.choice(DEADLINES_S)
     # The fall to the floor, as an event, so that faults can be timed as they are for one.
     fall = ScenarioEvent("s0", BOOKED_S + rng.uniform(12, 35), deadline_s, rng.uniform(3, 35), 1)
     scenario = replace(
         plan.scenario,
         events=tuple(events_near(rng, plan.scenario, fall.at_s)),
-        standing_limits=(_standing(rng, busy_mw(plan.scenario), fall),),
+        standing_limits=(_standing(rng, load_mw, fall),),
         faults=tuple(
             x for x in faults_near(rng, plan.scenario, fall, wild) if x.target != "sensor"
         ),
@@ -48,6 +52,7 @@ def draw_standing_limits(seed: int) -> SimPlan:
         scenario=scenario,
         standard="wild" if wild else "budget",
         options={},
+        site_meter=meter,
         sim_faults=tuple(sim_faults_near(rng, fall)) if wild else (),
     )
     return draw.finish(plan)
