@@ -13,3 +13,9 @@ Each was traced by printing the bound's terms beside the true power, for every s
 
 **Tried.** For the third, a new leader could count every shifted job as running anywhere for its first seconds, with no change to reports. That was rejected unbuilt.
 `rated` has had 129 shifted jobs, so each failover would have added their whole pulses to the bound, and shed that much more.
+
+## A fourth, found with deep caps
+
+In `simulate --large --seed 74` an agent restarted while its cap was falling. A new agent sets the lowest cap, which may take its whole rated time from wherever the last one had got to.
+The leader heard of that only at the agent's first renewal, 0.8 s later, and its bound was 190 W low meanwhile. An agent that finds the last one's lease still running now reports at once.
+Others still wait for a random part of a renewal, so a hall that boots makes no burst. Making the plant never fall more slowly for a lower cap would also have passed, but only by assuming more of real devices.

@@ -64,3 +64,19 @@ def test_a_job_at_the_bottom_of_its_swing_does_not_prove_a_cap_at_that_level():
         looked_pinned |= (stuck & lowest & view.verified & ~view.draws.capless).any()
         assert not (trusted & stuck).any()
     assert looked_pinned and trusted.any()
+
+
+def test_the_bound_follows_a_cap_whose_fall_begins_again_because_its_agent_has_restarted():
+    """A new agent sets the lowest cap, and that may take its whole time from where the last was."""
+    live = LiveSite(20, physics=PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0))
+    assert live.event("e", 10, drop_mw=0.015).result == "accepted"
+    live.wait(1)
+    for server in live.cluster.servers:
+        server.agent.kill()
+        server.agent.revive()
+    live.wait(0.1)
+    assert (live.snapshot().envelope.standing.cap_w == 4650).all()
+    for _ in range(20):
+        live.wait(0.1)
+        terms = confirmed(view := live.snapshot(), view.now).terms
+        assert (live.cluster.plant.draws() <= 1.01 * (terms.level_w + terms.outlook.late_w)).all()
