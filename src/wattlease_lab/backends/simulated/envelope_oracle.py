@@ -42,6 +42,7 @@ class _Look(NamedTuple):
     """By hall, and then for the site."""
     seen: _Interval
     seen_totals: _Interval
+    view: SiteSnapshot
 
 
 class EnvelopeOracle:
@@ -80,7 +81,7 @@ class EnvelopeOracle:
         unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
         unknown_w += self._unreported_w(snapshot)
         bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
-        before, self._look = self._look, _Look(term, self._steps, *bounds)
+        before, self._look = self._look, _Look(term, self._steps, *bounds, snapshot)
         self._snapshot, self._t_s = snapshot, t_s
         if before and before.term == term and 0 < self._steps - before.step <= KEPT_STEPS:
             self._check_ahead(before, self._look)
@@ -140,7 +141,8 @@ class EnvelopeOracle:
         high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
         totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
-        self._hold("a scope's high", totals_w, np.maximum(before.totals_w, after.totals_w))
+        ordered_w = before.totals_w + _raised_between_w(before.view, after.view)
+        self._hold("a scope's high", totals_w, np.maximum(ordered_w, after.totals_w))
 
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
         """The bounds from readings, widened by the most that the meters can be off."""
@@ -184,6 +186,16 @@ class EnvelopeOracle:
             powers = f"{lesser_w[at]:.0f} W is over {greater_w[at]:.0f} W"
             message = f"{kind} was wrong for {names[at]} at {self._t_s:.2f} s: {powers}"
             self.findings.append(Finding("envelope", message))
+
+
+def _raised_between_w(before: SiteSnapshot, after: SiteSnapshot) -> Floats:
+    """By scope: what the leader's own raises added to its bound between two looks.
+
+    A round looks first and orders afterwards. If it both stops one job and resumes another, the
+    stop can be over by the next look, so that neither look has the moment at which both drew.
+    """
+    raised = (after.top_run & ~before.top_run) | (after.top_cap_w > before.top_cap_w)
+    return after.inventory.by_scope(np.maximum(after.top_w - before.top_w, 0) * raised)
 
 
 def is_rated(scenario: Scenario) -> bool:
