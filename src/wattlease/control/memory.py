@@ -37,6 +37,7 @@ At its worst:
   `OtherScheduler`         the last event's recovery took as long as any may. Under a limit no
                            start is granted while an earlier leader's grant may be yet to show
   `Placement`              an offer was made just now, so starts wait for it
+  `OrdinaryHalls`          an old standing limit that binds has done so for long
   `Checkpoints`            every attempt that was not committed is void
   `SleepManager`           a server that is waking may still get an order to shut down
 

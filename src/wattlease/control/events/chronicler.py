@@ -31,13 +31,14 @@ class Chronicler:
         self._deadlines = cycle(OFFER_DEADLINES_S)
         self._part: Hour | None = None
 
-    def tick(self, snapshot: SiteSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot, routine_waits: bool) -> None:
+        """While `routine_waits` for an event, the leader's time is the grid's."""
         now = snapshot.now
         if now < self._sampled_at + SAMPLE_S or self._ledger.state.format < FIRST_FORMAT:
             return
         elapsed_s = int(now - self._sampled_at)
         self._sampled_at += elapsed_s
-        sample = self._sample(snapshot, min(elapsed_s, 2 * SAMPLE_S))
+        sample = self._sample(snapshot, min(elapsed_s, 2 * SAMPLE_S), routine_waits)
         if self._part and self._part.number != sample.number:
             self._log(self._part, now)
         self._part = self._part or Hour(sample.number)
@@ -49,7 +50,7 @@ class Chronicler:
         self._decisions.append(HourNoted(part))
         self._part, self._logged_at = None, now
 
-    def _sample(self, snapshot: SiteSnapshot, span_s: int) -> Hour:
+    def _sample(self, snapshot: SiteSnapshot, span_s: int, routine_waits: bool) -> Hour:
         now = snapshot.now
         power_w = round(float(snapshot.estimate_w.sum(dtype=float)) + snapshot.overhead_w)
         number = int(self._clock.seconds(now - span_s / 2) // HOUR_S)
@@ -59,8 +60,7 @@ class Chronicler:
             short = {risk.id for risk in risks}
             standing = (x.id for x in seen if x.period and x.period[0] <= at < x.period[1])
             sample.available_s = {name: span_s for name in standing if name not in short}
-        # While an event is being shed for, the leader's time is the grid's.
-        busy = self._ledger.state.maintenance or self._schedules.commitments.any_begun(now)
+        busy = self._ledger.state.maintenance or routine_waits
         if now >= self._offered_at + OFFER_S and not busy:
             self._offered_at, deadline_s = now, next(self._deadlines)
             sample.firm_w = {round(deadline_s): int(self._firm_w(snapshot, deadline_s))}

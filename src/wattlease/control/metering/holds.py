@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Mask
+from wattlease.control.arrays import LONG_AGO, Floats, Mask
 from wattlease.control.limits import Limit
 from wattlease.control.metering.history import History
+from wattlease.control.metering.ordinary import OrdinaryHalls, covered
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
@@ -38,6 +39,7 @@ class HallHolds:
         self._last_held_token = ledger.state.last_token
         self.recovering = False
         """Some hall is no longer limited, and is not yet back."""
+        self._ordinary = OrdinaryHalls(history, commitments, now)
         self._take_over(now)
 
     def mark(
@@ -48,10 +50,12 @@ class HallHolds:
         The governor is `holding` these halls down, and has yet to give each server `waiting_w`.
         """
         history, now = self._history, snapshot.now
+        events = [x for x in self._commitments.begun(now) if not x.moving]
         # Faults may be doing an event's work for it, and those seconds are not free either.
-        deep = [x for x in self._commitments.begun(now) if x.lowest_w < x.baseline_w]
-        scopes = {limit.scope for limit in (*acting, *deep)}
-        limited = holding | [bool({hall, WHOLE_SITE} & scopes) for hall in range(len(holding))]
+        deep = [x for x in events if x.lowest_w < x.baseline_w]
+        self._ordinary.follow(snapshot, holding)
+        limited = holding & (~self._ordinary.halls | covered(events, history))
+        limited |= covered([*acting, *deep], history)
         begins, was_acting = bool((limited & ~history.held).any()), history.acting
         if limited.any():
             self._last_held_token = self._ledger.state.last_token
@@ -59,6 +63,7 @@ class HallHolds:
         self.recovering = bool((history.held & ~limited).any())
         if self.recovering:
             self._busy_at[self._coming_back(snapshot, waiting_w)] = now
+            self._busy_at[self._ordinary.at_their_limits(snapshot) & ~limited] = LONG_AGO
         unsettled = now - self._busy_at <= self._settle_s
         history.held = limited | (
             history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)

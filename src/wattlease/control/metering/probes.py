@@ -4,14 +4,19 @@ from random import Random
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.decisions import Decisions
+from wattlease.control.frozen import freeze
 from wattlease.control.metering.cap_probes import CapProber
+from wattlease.control.metering.draw_turns import DrawTurns
 from wattlease.control.metering.history import History
+from wattlease.control.metering.run_turns import RunTurns
 from wattlease.control.metering.stop_probes import StopProber
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.long_limits import LongLimits
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.turns import JobTurns
 from wattlease.model.timing import LeaseTime
 
 CLEAR_S = 45.0
@@ -35,6 +40,10 @@ class Probes:
     ) -> None:
         self._ledger, self._ramp = allocations.ledger, ramp
         self._commitments, self._history = commitments, history
+        self.long_limits = LongLimits()
+        self.turns = JobTurns.none(allocations.inventory.count)
+        self._draws = DrawTurns(allocations.inventory.count)
+        self._runs = RunTurns(allocations, ramp)
         self.caps = CapProber(allocations, decisions)
         self.stops = StopProber(allocations, grants, ramp, decisions, rng)
         self._seen_token = 0
@@ -46,19 +55,32 @@ class Probes:
         """Whether jobs are slowed for this, or may be about to be, or offers await the result."""
         return self.caps.busy or self.stops.busy or self._seen_token < self._ledger.state.last_token
 
-    def tick(self, snapshot: SiteSnapshot, spare_load_w: float) -> None:
-        """The load may dip by `spare_load_w`, and leave the reserves whole."""
+    def tick(self, snapshot: SiteSnapshot, spare_load_w: float, parking: bool) -> None:
+        """The load may dip by `spare_load_w`, and leave the reserves whole.
+
+        `parking` says that some jobs have to run in order to be parked for a promise.
+        """
         now, last_token = snapshot.now, self._ledger.state.last_token
         if last_token != self._seen_token:
             self._seen_token, self._placed_at = last_token, now
         starting = now < max(self._placed_at, self._ramp.raised_at) + STARTING_S
+        self._give_turns(snapshot, parking)
         free = self._is_free(now)
         # A reserve that is short already can only gain by more being measured.
         spare_w = NEVER if spare_load_w < 0 else spare_load_w
         self.caps.tick(snapshot, free, starting, spare_w)
         self.stops.tick(snapshot, free, starting, spare_w, wait=self.caps.in_hand)
 
+    def _give_turns(self, snapshot: SiteSnapshot, parking: bool) -> None:
+        now, long_limits = snapshot.now, self.long_limits
+        long_limits.follow(self._commitments.begun(now), bool(self._history.held.any()), now)
+        limits = [] if parking else long_limits.lasting
+        self._draws.tick(snapshot, limits)
+        self.turns = freeze(JobTurns(self._draws.on_turn, self._runs.choose(snapshot, limits)))
+        self.stops.under_long_limit(bool(long_limits.lasting), self._draws.passed_over)
+
     def _is_free(self, now: LeaseTime) -> bool:
-        """An event has the ramp and the jobs to itself, unless it takes no power from them."""
+        """An event has the ramp and the jobs to itself, unless it takes no power or is long."""
         near = any(x.start < now + CLEAR_S and now < x.due for x in self._commitments.near)
-        return not (near or self._history.held.any() or self._ledger.state.maintenance)
+        held = self._history.held.any() and not self.long_limits.lasting
+        return not (near or held or self._ledger.state.maintenance)

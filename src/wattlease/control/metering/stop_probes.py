@@ -11,6 +11,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.metering.tries import Tries
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.estimator import JUST_RAISED
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.ripple import SLOTS
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -87,6 +88,13 @@ class StopProber:
         """By shared server. Until it has been measured again, its last figures count."""
         self._due = False
         self._looked_at, self._waited_since = LONG_AGO, NEVER
+        self._limited = False
+        self._passed_over: Mask = np.zeros(allocations.inventory.count, bool)
+        self._paused_at = np.full(allocations.inventory.count, LONG_AGO)
+
+    def under_long_limit(self, limited: bool, passed_over: Mask) -> None:
+        """Such a limit pauses jobs of its own, and never uncaps those that are `passed_over`."""
+        self._limited, self._passed_over = limited, passed_over
 
     @property
     def busy(self) -> bool:
@@ -130,7 +138,7 @@ class StopProber:
                 self._grants.give(server, question.task)
         if self._found and (looks or not self._open):
             self._log()
-        if looks and not free and not self._open:
+        if looks and (self._limited or not free) and not self._open:
             self._watch(snapshot)
         self._due = free and self._choose(snapshot, starting, spare_w, wait or self._logging)
 
@@ -183,7 +191,9 @@ class StopProber:
         heads = snapshot.units.heads
         sliced = snapshot.draws.sliced[heads] & ~snapshot.run[heads]
         if (sliced := sliced & self._tries.rested(snapshot.now)[heads]).any():
-            rows = np.flatnonzero(sliced & _readable(snapshot) & _at_work(snapshot))
+            rows = np.flatnonzero(
+                sliced & _readable(snapshot) & _at_work(snapshot, snapshot.unhindered)
+            )
             for row in rows[np.argsort(-snapshot.units.size[rows])][:WATCHED_AT_ONCE].tolist():
                 self._ask(snapshot, row, pause=False)
                 self._tries.note(heads[row], snapshot.now)
@@ -204,7 +214,9 @@ class StopProber:
         room_w = self._ramp.sure_room_w(snapshot)
         owed &= _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
         owed &= _readable(snapshot) & (steps_w <= spare_w)
-        able = owed & _at_work(snapshot) & (units.tally(~(snapshot.run & snapshot.running)) == 0)
+        shown = snapshot.unhindered | (self._passed_over & _at_its_cap(snapshot))
+        shown &= snapshot.run & snapshot.running & ~snapshot.turns.uncapped
+        able = owed & _at_work(snapshot, shown)
         # While most of the ramp is taken, jobs are still coming up, and a pause would last long.
         if able.any() and not wait and self._ramp.book.free_w(now) > room_w / 2:
             # The largest go first, since offers wait most for them.
@@ -219,7 +231,11 @@ class StopProber:
         sliced, slow = units.duty > 0, units.pause_s > RETURN_S
         stopped = units.tally(snapshot.controlled & ~snapshot.run) > 0
         stopped &= snapshot.phase[units.heads] == Phase.RUNNING
-        stopped[units.row[[x for x in self._open if allocations.head[x] >= 0]]] = True
+        asked = [x for x in self._open if allocations.head[x] >= 0]
+        if self._limited:  # The jobs that it has paused are not on their way back.
+            stopped &= self._paused_at[units.heads] > snapshot.now - ANSWER_S - RETURN_S
+            asked = [x for x in asked if len(self._open[x].paused)]
+        stopped[units.row[asked]] = True
         left_w = RETURN_S * room_w - float(steps_w[stopped & ~slow].sum())
         rows = order[slow[order]].tolist()
         if left_w > RETURN_S * room_w / 2:
@@ -260,6 +276,7 @@ class StopProber:
             heads = units.parts.heads[units.of_part == row].tolist()
         parts = (allocations.servers_of[int(allocations.number[head])] for head in heads)
         paused = np.array([server for part in parts for server in part if pause], int)
+        self._paused_at[paused] = snapshot.now
         for head in heads:
             self._ask_part(snapshot, head, paused)
         return paused
@@ -274,6 +291,8 @@ class StopProber:
         # A share of too large a draw would read too small, once the true draw has been learned.
         seen_w = float(snapshot.envelope.server_table.readings["want_w"][server])
         busy_w = min((low_w + high_w) / 2, seen_w or np.inf)
+        if not snapshot.unhindered[server]:
+            busy_w = min(busy_w, float(snapshot.cap_w[server]))
         token, challenge = int(allocations.token[head]), self._rng.getrandbits(63)
         workload = snapshot.inventory.site.workloads[allocations.workload[head]]
         pause_s, sliced = traits.pause_s, bool(traits.duty)
@@ -351,7 +370,12 @@ def _readable(snapshot: SiteSnapshot) -> Mask:
     return snapshot.units.tally(draws.low_w - draws.rest_w <= LEAST_SPAN * noise * draws.low_w) == 0
 
 
-def _at_work(snapshot: SiteSnapshot) -> Mask:
-    """The jobs whose readings would show a stop and nothing else."""
-    fit = snapshot.controlled & snapshot.unhindered & snapshot.staying
+def _at_its_cap(snapshot: SiteSnapshot) -> Mask:
+    """The servers whose jobs are known to want at least their caps."""
+    return snapshot.verified & (snapshot.estimate_w > (1 - JUST_RAISED) * snapshot.cap_w)
+
+
+def _at_work(snapshot: SiteSnapshot, shown: Mask) -> Mask:
+    """The jobs whose readings would show a stop and nothing else, from a draw that is `shown`."""
+    fit = snapshot.controlled & shown & snapshot.staying
     return snapshot.units.tally(~(fit & (snapshot.phase == Phase.RUNNING))) == 0

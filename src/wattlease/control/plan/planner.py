@@ -183,11 +183,11 @@ class Planner:
         return between(matched, self._least, share)
 
     def _slice_share(self) -> Floats:
-        """The share of the time in which a paused part makes progress."""
+        """The share of the time in which a paused part makes progress: none before its launch."""
         view, heads = self._view, self._units.parts.heads
         duty = view.draws.duty[heads]
         net_s = view.draws.stop.overrun_s[heads] - view.ratings.resume_cost_s
-        return between(duty + net_s / PERIOD_S, 0, 0.99) * (duty > 0)
+        return between(duty + net_s / PERIOD_S, 0, 0.99) * view.draws.sliced[heads]
 
     def _watts(self, servers: Mask) -> tuple[Floats, Floats, Floats]:
         """What each part draws on these servers, as the three arrays of a `Demand`."""
@@ -216,7 +216,7 @@ class Planner:
         price += TIE_BREAK * np.modf(units.heads * GOLDEN)[0] - STICKINESS * self._was_paused
         # One with a server that is paused and cut off does no work, whatever the others are told.
         price[units.tally(view.silent & ~view.top_run) > 0] -= LAST_RESORT
-        price[self.spared] += LAST_RESORT
+        price[self.spared | view.turns.uncapped[units.heads]] += LAST_RESORT
         useless = off_least_w < WORTH_A_PAUSE * self._cappable_w
         price[useless | ~units.pausable | self.unsliceable] = NEVER
         return price
@@ -241,6 +241,7 @@ class Planner:
         unit_slowdown = units.sum_parts(full_w) / units.sum_parts(full_w / slowdown)
         exponent = unit_slowdown.clip(0.01, 0.98)
         full_price = np.log(value * exponent / self._cappable_w.clip(1e-3, NEVER))
+        full_price[self._view.turns.uncapped[units.heads]] += LAST_RESORT
         elasticity = (unit_slowdown / (1 - exponent))[units.of_part] / slowdown
         return full_price[units.of_part].astype(np.float32), elasticity.astype(np.float32)
 

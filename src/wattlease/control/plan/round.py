@@ -19,8 +19,14 @@ from wattlease.control.plan.levels import Levels, aims_w, levels
 from wattlease.control.plan.lowering import Backstops, Falls, backstops_of, falls_of, lower_for
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.plan.raises import MISJUDGED, Raises, wanted_raises
+from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.plan.turn_room import (
+    room_to_resume_w,
+    with_room_to_resume,
+    with_uncapped_at_peak,
+)
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -96,11 +102,12 @@ class _Course(NamedTuple):
 
 
 def plan(given: PlanInput) -> RoundPlan:
+    given = replace(given, view=with_uncapped_at_peak(given.view))
     view, parking, shed = given.view, given.parking, Shed(given.view)
     shed.smooth()
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
-    course = _course(given, parking.spared | launching)
+    course = _course(given, parking.spared | launching | view.turns.running)
     if course.wanted:
         course = _with_probes(view, course, shed)
     for each in course.wanted:
@@ -135,13 +142,15 @@ def _course(given: PlanInput, spared: Mask) -> _Course:
     present = [
         levels(limit, view, credit_j=carried.credits_j.get(limit.identity, 0.0))
         for limit in binding(given.limits, view.now)
+        if not is_out_of_reach(limit, view)
     ]
     at = min((each.at for each in present), default=view.now)
     planner = cache(partial(Planner, view, at, aims_w(present), spared=spared))
     if not present:
         return _Course(Plan.unlimited(view), [], planner, carried._replace(chosen=None))
-    if chosen is None or not chosen.still_fits(view, present, spared):
-        chosen = choose(view, planner(), present, spared)
+    aimed = [with_room_to_resume(each, view) for each in present]
+    if chosen is None or not chosen.still_fits(view, aimed, spared):
+        chosen = choose(view, planner(), aimed, spared)
     wanted = chosen.levels(view, present)
     return _Course(chosen.plan, wanted, planner, carried._replace(chosen=chosen))
 
@@ -170,7 +179,8 @@ def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:
 def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> None:
     view, (goal, wanted, planner, _) = given.view, course
     for each in wanted:
-        lower_for(each, wanted, _next_w(given, raises, each), shed, goal, planner)
+        next_w = _next_w(given, raises, each) + room_to_resume_w(view, each.limit.scope)
+        lower_for(each, wanted, next_w, shed, goal, planner)
     if (view.run & ~shed.run & view.draws.sliced).any():
         fill_gaps(view, shed, goal, planner())
         hold_back(view, shed, wanted)

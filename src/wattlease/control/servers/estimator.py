@@ -23,6 +23,7 @@ from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import Muster, Standing, found_off
 from wattlease.control.servers.state import ServerTable
+from wattlease.control.servers.turns import JobTurns
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -68,6 +69,7 @@ class Measurements(NamedTuple):
     meter_fault: str | None
     stray_step_w: float
     smoothed: SmoothedServers = NONE_SMOOTHED
+    turns: JobTurns | None = None
 
 
 class Sightings(NamedTuple):
@@ -99,6 +101,7 @@ class Estimator:
         self._changes.go_by(self._inventory)
         self._profiles = alias(known.profiles)
         self._stamp = allocations.stamp
+        self._turns = sightings.measured.turns or JobTurns.none(self._inventory.count)
         table = self._server_table
         off = found_off(table, allocations)
         self._tenancy = self._occupancy.survey(
@@ -261,6 +264,7 @@ class Estimator:
             likely=likely,
             envelope=envelope,
             measured=measured,
+            turns=self._turns,
             responsive=standing.responsive,
             silent=standing.silent,
             off=off,

@@ -19,6 +19,7 @@ from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.smoothed import SmoothedServers
+from wattlease.control.servers.turns import JobTurns
 from wattlease.control.units import Units
 from wattlease.model.draws import cap_left
 from wattlease.model.jobs import JobSpec
@@ -42,6 +43,7 @@ class SiteSnapshot:
     envelope: Envelope
     measured: Mask
     """Its job's draw was seen with no cap, so raising the cap has a known effect."""
+    turns: JobTurns
     responsive: Mask
     silent: Mask
     off: Mask
