@@ -82,6 +82,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
 - [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short.
 - [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.
+- [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
