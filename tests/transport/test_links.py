@@ -1,10 +1,12 @@
 import asyncio
 import socket
 from contextlib import asynccontextmanager, closing
+from math import ceil
 
 from tests.daemons.rig import Switch, keyrings, on_loop, small_site, until
 from tests.ports import free_addresses
 from wattlease.model.leases import Digest, Grant
+from wattlease.model.timing import Timing
 from wattlease.security.keys import ClusterKey, Keyring
 from wattlease.system import addresses
 from wattlease.system.logs import Log
@@ -81,6 +83,15 @@ async def test_an_idle_link_stays_up():
         for _ in range(10 * (SILENT_BEATS + 3)):
             await asyncio.sleep(BEAT_S / 10)
             assert controller.connected("r0")
+
+
+@on_loop
+async def test_a_relay_keeps_the_link_of_a_controller_that_is_in_a_long_step():
+    async with linked() as (_, relay, _):
+        for _ in range(ceil(Timing().stall_s / BEAT_S) + 1):
+            relay._timer.cancel()
+            relay._beat()
+        assert relay.connected("c0")
 
 
 @on_loop

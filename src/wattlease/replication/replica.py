@@ -116,6 +116,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._stagger = 1 + sum(peer.name < name for peer in peers) / (2 * len(peers))
         self._announced = "", 0
         self._applied_index = 0
+        self._advanced_at = self._woke_at = now
 
     # The state machine.
 
@@ -206,6 +207,11 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         return Health(
             node.role, node.leader, node.term, ready, node.commit_index, waiting_for, fault
         )
+
+    def _awake_s(self, now: LeaseTime) -> float:
+        """For how long a leader has taken steps with no long gap between them."""
+        stalled = now > self._advanced_at + 2 * self._timing.election_s
+        return 0.0 if stalled else now - self._woke_at
 
     def calendar_s(self, now: LeaseTime) -> float:
         """The cluster's time, in seconds since 1970."""
@@ -373,6 +379,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
 
     def _advance(self, now: LeaseTime) -> None:
         """Carry out the log's effects, until they cause no more."""
+        self._woke_at, self._advanced_at = now - self._awake_s(now), now
         while True:
             self._drain_leader(now)
             effects = self.node.drain(now)

@@ -22,7 +22,6 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.observer import Observer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.ledger.state import Ledger
 from wattlease.model.site import Site
 from wattlease.replication.clock import CalendarClock
 
@@ -33,10 +32,10 @@ _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 Scoped = TypeVar("Scoped", Limit, Band)
 
 
-def schedule_for(site: Site, present: Schedule, ledger: Ledger, clock: CalendarClock) -> Schedule:
+def schedule_for(allocations: Allocations, present: Schedule, clock: CalendarClock) -> Schedule:
     """An added server counts as on and idle. The site must have every job's and event's names."""
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
-    allocations = Allocations(Inventory(site, seen.inventory.may_sleep), ledger)
+    site = allocations.inventory.site
     snapshot, old = _snapshot(allocations, seen, clock), seen.inventory.site
     quicker = ramp_limit.top_pace_w_per_s(site) / ramp_limit.top_pace_w_per_s(old)
     rates = rates._replace(

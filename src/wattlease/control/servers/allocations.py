@@ -1,6 +1,6 @@
 """The ledger's jobs and servers as arrays. Every replica keeps it, so a new leader starts warm."""
 
-from collections.abc import Hashable, Iterable
+from collections.abc import Collection, Hashable
 from typing import NamedTuple
 
 import numpy as np
@@ -25,7 +25,12 @@ class AllocationStamp(NamedTuple):
 class Allocations(JobColumns):
     """It mirrors the ledger. What the servers say is added only to its frozen copies."""
 
-    def __init__(self, inventory: Inventory, ledger: Ledger) -> None:
+    jobs_at_once, jobs_a_piece = 5000, 500
+    """Of a draft: its first step, which is all that most sites need, and the others. A job takes
+    about 30 µs."""
+
+    def __init__(self, inventory: Inventory, ledger: Ledger, most_jobs: int | None = None) -> None:
+        """With `most_jobs`, the other jobs are left for `read_on`."""
         super().__init__(inventory)
         self.ledger = ledger
         self.phases = Phases(inventory.site)
@@ -36,9 +41,27 @@ class Allocations(JobColumns):
         self._misfits: dict[int, str] = {}
         """Placed jobs that name what the site file lacks. A later entry may yet end them."""
         self.servers_of: dict[int, list[int]] = {}
-        for job in ledger.state.jobs.values():
-            self.job_changed(job)
+        self.draft: Allocations | None = None
+        """The same for an inventory that may come next. It is told of every change too."""
+        self._unread = dict.fromkeys(reversed(ledger.state.jobs))
+        self.read_on(most_jobs or len(self._unread))
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
+
+    @property
+    def unfinished(self) -> bool:
+        return bool(self._unread)
+
+    def read_on(self, jobs: int) -> None:
+        """Take in this many more of the jobs that the ledger had at first, as they are now."""
+        for _ in range(min(jobs, len(self._unread))):
+            if job := self.ledger.state.jobs.get(self._unread.popitem()[0]):
+                self.job_changed(job)
+
+    def begin_draft(self, inventory: Inventory) -> "Allocations":
+        """One that is whole at once is not kept, since it is as quickly made again."""
+        draft = type(self)(inventory, self.ledger, self.jobs_at_once)
+        self.draft = draft if draft.unfinished else None
+        return draft
 
     @property
     def stamp(self) -> AllocationStamp:
@@ -69,6 +92,8 @@ class Allocations(JobColumns):
             )
 
     def job_changed(self, job: JobRecord) -> None:
+        if self.draft and job.number not in self.draft._unread:
+            self.draft.job_changed(job)
         self.version += 1
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
@@ -133,7 +158,9 @@ class Allocations(JobColumns):
                 self._traits[name][head] = value
                 self.layout += 1
 
-    def servers_changed(self, names: Iterable[str]) -> None:
+    def servers_changed(self, names: Collection[str]) -> None:
+        if self.draft:
+            self.draft.servers_changed(names)
         self.layout += 1
         state, index_of = self.ledger.state, self.inventory.site.index_of
         for name in names:

@@ -45,6 +45,7 @@ class Inventory:
         self.digest = site.digest
         """Worked out now, and not as the first relay calls."""
         table = site.sections.get("slurm", site.sections.get("kubernetes"))
+        self.has_switches = has_switches
         self.may_sleep = has_switches and table is None
         """Another scheduler would go on giving work to servers that we had switched off."""
         self.scheduler_poll_s: float | None = None if table is None else table.get("poll_s", 1.0)

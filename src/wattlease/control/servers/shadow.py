@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Mask
 from wattlease.control.decisions import Decisions
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.drafts import draft_for
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import InventoryChanged
@@ -35,14 +37,14 @@ class Takeover:
     So a server that has answered in this term has heard, and will cap itself if it is cut off.
     """
 
-    ledger: Ledger
+    allocations: Allocations
     server_table: ServerTable
     decisions: Decisions
     calm: Callable[[LeaseTime], bool]
     """Whether a new term would cost no commitment any of its time."""
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        inventory, ledger = snapshot.inventory, self.ledger
+        inventory, ledger = snapshot.inventory, self.allocations.ledger
         site, control = inventory.site, inventory.site.control
         if control is None or control.told == control.counted or self in self.decisions:
             return
@@ -50,7 +52,9 @@ class Takeover:
             racks: set[Rack] = set(inventory.scopes.racks)
             told, _ = racks_in(control, racks)
             site = replace(site, control=rollout_of(told, told, racks))
-            self.decisions.decide(self, change_of(site, ledger, "servers are under control"), TAKER)
+            if not draft_for(site, self.allocations).unfinished:
+                change = change_of(site, ledger, "servers are under control")
+                self.decisions.decide(self, change, TAKER)
 
     def view(self, snapshot: SiteSnapshot) -> ControlView | None:
         inventory = snapshot.inventory

@@ -1,0 +1,89 @@
+"""A large site's controllers take up a changed inventory in pieces, between their other steps."""
+
+import numpy as np
+import pytest
+
+from tests.control.live import DAY_S, LiveSite
+from wattlease.control.replica import Replica
+from wattlease.control.servers.allocations import Allocations
+from wattlease.model import api
+from wattlease_lab.backends.simulated.parts import Parts
+from wattlease_lab.scenario.schema import JobGroup
+
+JOB_S = 0.1
+"""So these 30 jobs take as long as the 42,000 of a site of 150,000 servers."""
+
+
+class Large(Replica):
+    @property
+    def allocations_type(self):
+        process = self._host
+
+        class Slow(Allocations):
+            jobs_at_once = jobs_a_piece = 1
+
+            def read_on(self, jobs):
+                if process.world.zero and self.unfinished:
+                    process.compute(JOB_S * min(jobs, len(self._unread)))
+                super().read_on(jobs)
+
+        return Slow
+
+
+@pytest.fixture
+def live():
+    return LiveSite(36, parts=Parts(replica=Large), changeable=True, jobs=(JobGroup("work", 30),))
+
+
+def insist(live, ask):
+    """As a client does."""
+    for _ in range(40):
+        if not isinstance(answer := ask(), api.Problem):
+            return answer
+        assert answer.code == "unavailable"
+        live.wait(0.5)
+    raise AssertionError(answer)
+
+
+def assert_as_if_made_afresh(core):
+    fresh = Allocations(core._allocations.inventory, core.ledger)
+    assert core._allocations.servers_of == fresh.servers_of
+    assert core._allocations.waiting == fresh.waiting
+    for name in ("head", "number", "token", "withdrawn", "checkpoint_due"):
+        assert np.array_equal(getattr(core._allocations, name), getattr(fresh, name))
+
+
+def test_a_change_takes_one_election_and_lapses_no_lease_while_jobs_come_and_go(live):
+    assert live.event("far", 10, notice_s=DAY_S, drop_mw=0.01).result == "accepted"
+    before = live.status()
+    assert live.apply(ramp_mw_per_s=0.06).code == "unavailable"
+    live.end_jobs(2)
+    live.ask(api.CancelJob(live.cluster.genesis.running[-1].id))
+    live.submit("late", servers=7)
+    live.ask(api.DrainNode(live.cluster.site.servers[10].name))
+    assert insist(live, lambda: live.apply(ramp_mw_per_s=0.06)).applied
+    live.wait(10)
+    after = live.status()
+    assert (after.term, after.lapses) == (before.term + 1, before.lapses)
+    for controller in live.cluster.controllers:
+        assert controller.core.site.ramp_mw_per_s == 0.06
+        assert_as_if_made_afresh(controller.core)
+
+
+def test_a_follower_that_is_elected_part_of_the_way_leads_with_the_new_inventory(live):
+    assert insist(live, lambda: live.apply(ramp_mw_per_s=0.06)).applied
+    live.wait(2)
+    assert sum(bool(each.core._following) for each in live.cluster.controllers) == 2
+    live.cluster.leader().kill()
+    live.wait(8)
+    assert live.leader.inventory.site.ramp_mw_per_s == 0.06
+    assert_as_if_made_afresh(live.cluster.leader().core)
+
+
+def test_control_goes_off_and_on_with_one_election_for_each_change_of_the_inventory(live):
+    before = live.status()
+    for on in (False, True):
+        assert insist(live, lambda: live.ask(api.SetControl(on))).applied  # noqa: B023
+        live.wait(15)
+    assert live.leader.inventory.site.control is None
+    assert live.status().term == before.term + 3
