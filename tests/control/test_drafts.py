@@ -7,6 +7,7 @@ from tests.control.live import DAY_S, LiveSite
 from wattlease.control.replica import Replica
 from wattlease.control.servers.allocations import Allocations
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -35,16 +36,6 @@ def live():
     return LiveSite(36, parts=Parts(replica=Large), changeable=True, jobs=(JobGroup("work", 30),))
 
 
-def insist(live, ask):
-    """As a client does."""
-    for _ in range(40):
-        if not isinstance(answer := ask(), api.Problem):
-            return answer
-        assert answer.code == "unavailable"
-        live.wait(0.5)
-    raise AssertionError(answer)
-
-
 def assert_as_if_made_afresh(core):
     fresh = Allocations(core._allocations.inventory, core.ledger)
     assert core._allocations.servers_of == fresh.servers_of
@@ -56,12 +47,14 @@ def assert_as_if_made_afresh(core):
 def test_a_change_takes_one_election_and_lapses_no_lease_while_jobs_come_and_go(live):
     assert live.event("far", 10, notice_s=DAY_S, drop_mw=0.01).result == "accepted"
     before = live.status()
-    assert live.apply(ramp_mw_per_s=0.06).code == "unavailable"
-    live.end_jobs(2)
-    live.ask(api.CancelJob(live.cluster.genesis.running[-1].id))
-    live.submit("late", servers=7)
-    live.ask(api.DrainNode(live.cluster.site.servers[10].name))
-    assert insist(live, lambda: live.apply(ramp_mw_per_s=0.06)).applied
+    running = live.cluster.genesis.running
+    for request in (
+        *(api.CancelJob(job.id) for job in (running[0], running[1], running[-1])),
+        api.SubmitJob("late", JobSpec("work", servers=7)),
+        api.DrainNode(live.cluster.site.servers[10].name),
+    ):
+        live.world.after(0.5, live.send, request)  # While the leader's draft is half made.
+    assert live.apply(ramp_mw_per_s=0.06).applied
     live.wait(10)
     after = live.status()
     assert (after.term, after.lapses) == (before.term + 1, before.lapses)
@@ -71,7 +64,7 @@ def test_a_change_takes_one_election_and_lapses_no_lease_while_jobs_come_and_go(
 
 
 def test_a_follower_that_is_elected_part_of_the_way_leads_with_the_new_inventory(live):
-    assert insist(live, lambda: live.apply(ramp_mw_per_s=0.06)).applied
+    assert live.apply(ramp_mw_per_s=0.06).applied
     live.wait(2)
     assert sum(bool(each.core._following) for each in live.cluster.controllers) == 2
     live.cluster.leader().kill()
@@ -83,7 +76,7 @@ def test_a_follower_that_is_elected_part_of_the_way_leads_with_the_new_inventory
 def test_control_goes_off_and_on_with_one_election_for_each_change_of_the_inventory(live):
     before = live.status()
     for on in (False, True):
-        assert insist(live, lambda: live.ask(api.SetControl(on))).applied  # noqa: B023
+        assert live.ask(api.SetControl(on)).applied
         live.wait(15)
     assert live.leader.inventory.site.control is None
     assert live.status().term == before.term + 3
