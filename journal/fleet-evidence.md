@@ -47,3 +47,5 @@ No random run had ever caught a leader that counts on a hold which it has only s
 | Loosen before the commit | 6 |
 | Release on a timeout | 13 |
 | Count on a hold that was only listed | 13 of those with the new mishap, which was the 67th seed |
+
+The narrower excuse found one bug, in seed 70055. For up to a second after `share withdraw --all`, a site still quoted a floor, so the fleet offered power that the site then refused. It now quotes nothing. Seed 70011 was a false alarm: a baseline's seconds cannot be placed in true time across a step of the calendar, so such a one is no longer compared with the meter.

@@ -92,6 +92,12 @@ def test_an_event_is_at_risk_once_the_others_cannot_make_a_withdrawal_up(fleet):
     assert "e" in [risk.id for risk in fleet.ask(api.GetStatus()).risks]
 
 
+def test_a_site_that_has_just_withdrawn_from_everything_adds_nothing_to_an_offer(fleet):
+    fleet.ask(api.WithdrawShare(), site=0)
+    refusal = fleet.event("too much", drop_mw=0.19)
+    fleet.accepted(drop_mw=refusal.feasible_mw)
+
+
 def restored_while_cut_off(fleet):
     cluster = fleet.sites[0]
     faults = ScenarioFaults(cluster, DiskFaults(cluster, False))

@@ -37,6 +37,7 @@ from wattlease.replication.handler import Reaction, Tenure, encode
 MOST_REMEMBERED = 20_000
 """Shares and their holds together. It bounds what a fleet can make each poll cost."""
 ROUNDING_W = 1e-3
+WITHDRAWN = "its operator has withdrawn it"
 
 
 class ShareDesk:
@@ -64,7 +65,7 @@ class ShareDesk:
             case api.GetOutlook():
                 return None, lambda: self._outlook(request, now)
             case api.QuoteShare():
-                return None, lambda: self._outlooks.quote(replace(request.window, hall=None), now)
+                return None, lambda: self._quote(request.window, now)
             case api.GetShareSeconds():
                 return None, lambda: self._seconds(request)
             case api.TieSite():
@@ -83,6 +84,12 @@ class ShareDesk:
             self._tenure.append(EraChecked(era), "", lambda: None)
         outlook = self._outlooks.outlook(request, self._status(now), self._place, now)
         return replace(outlook, era=era)
+
+    def _quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
+        """The fleet hears only at its next poll that the site has been withdrawn."""
+        if self._state.fleet.names is None:
+            return self._outlooks.nothing(WITHDRAWN)
+        return self._outlooks.quote(replace(window, hall=None), now)
 
     def _seconds(self, request: api.GetShareSeconds) -> ShareSeconds:
         if not request.era or request.era != self._eras.present(self._state.fleet):
@@ -171,7 +178,7 @@ class ShareDesk:
         """What the site's operator has ruled out."""
         share = self._state.fleet.shares.get(name)
         if self._state.fleet.names is None or (share and share.withdrawn_by):
-            return self._outlooks.nothing("its operator has withdrawn it")
+            return self._outlooks.nothing(WITHDRAWN)
         if (
             sum(it.startswith(HOLD_PREFIX) for it in self._leader.ledger.open_events)
             >= MAX_LIVE_HOLDS

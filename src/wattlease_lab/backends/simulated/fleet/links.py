@@ -9,7 +9,7 @@ import msgspec
 
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
-from wattlease.model.shares import SiteOutlook
+from wattlease.model.shares import MOST_SKEW_S, SiteOutlook
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.checks.outages import Span
 
@@ -30,6 +30,7 @@ class LinkWatch:
     def __init__(self, cluster: SimCluster) -> None:
         self._cluster, self._world = cluster, cluster.world
         self._heard: list[tuple[float, BaselineReport]] = []
+        self._zero_s = self._stepped_at = -inf
         self._waits: defaultdict[type, list[Span]] = defaultdict(list)
 
     def asked(self, request: api.Request) -> None:
@@ -71,5 +72,9 @@ class LinkWatch:
         zero_s = outlook.calendar_s - now_s
         periods = leader.history.baseline_periods(WHOLE_SITE)
         spans = [(x.since.timestamp() - zero_s, x.until.timestamp() - zero_s) for x in periods]
+        if abs(zero_s - self._zero_s) > MOST_SKEW_S:
+            self._zero_s, self._stepped_at = zero_s, now_s
+        if spans and spans[0][0] < self._stepped_at:
+            spans = []  # They may name times that the calendar skipped, or had twice.
         range_w = leader.baselines.range_w(view, WHOLE_SITE, baseline_w)
         return BaselineReport(now_s, baseline_w, range_w or (baseline_w, baseline_w), spans)
