@@ -11,3 +11,17 @@ took 41 cores for 120,000 servers, so 32 cannot hold them. We ask of more machin
 
 The smallest layout that we expect to hold it has a machine of 8 cores for each of the 8 halls, since a hall cannot be split.
 Each of the 5 controllers has 4 cores, and 12 machines of 2 cores share the 150 relays and 24 stores. With the clients' machine that is 110 cores.
+
+## The first two starts
+
+Neither reached its first event. Together they took 19 core-hours.
+
+**The relays' machines were too small** (`0e85d795`). With 12,500 servers' packets, the machines' own tunnel took half a core and the kernel most of the rest.
+They dropped 6% of the datagrams, and 2,541 servers were silent. So the relays got 13 machines of 4 cores, which were a quarter busy, and the stores kept 6 of the small ones: 150 cores in all.
+
+**The site never came up** (`a4bd492c`). With no server silent and no election, power stayed at 733 MW of about 1,150, and each round raised 16 servers. The leader took 0.70 of a core and 1.0 GB:
+17% of that for digests, 14% for status and 10% for the ramp. That run showed two more faults:
+
+- 2,277 routine checkpoints failed in three minutes. A store that has just started refuses a job until its audit reaches it. A save that a user asks for is announced to the stores by its log entry,
+  which is why the test for this passed, but a routine one has none. Now every save tells the stores first.
+- That audit takes three minutes at this size, since every store hears of every job. Until it ends, after a failover too, status counts the checkpoints that it has not reached as having a single copy.

@@ -212,6 +212,8 @@ class Checkpoints:
             job, job.token, self._number, hold, now, servers, job.asks
         )
         self._attempting[servers] = True
+        # A store that has just started refuses the job until it is told of it. Asking tells it.
+        self.copy_manager.fenced(job, now)
 
     def _begin_for_leaving(self, snapshot: SiteSnapshot, unfit: Mask, needed: Needed) -> None:
         now = snapshot.now
