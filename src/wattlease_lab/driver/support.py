@@ -5,7 +5,6 @@ A drill that needs one stops before it starts anything, so that it cannot pass b
 
 from collections.abc import Iterator
 
-from wattlease.model.reserves import LEAST_DEADLINE_S
 from wattlease_lab.driver.pipe import ClusterError
 from wattlease_lab.scenario.fleets import FleetScenario
 from wattlease_lab.scenario.schema import Scenario
@@ -25,5 +24,3 @@ def _lacking(scenario: Scenario | FleetScenario) -> Iterator[str]:
         return
     if scenario.site.ramp_mw_per_min is not None:
         yield "limit on a minute's ramp (ramp_mw_per_min)"
-    if any(reserve.deadline_s < LEAST_DEADLINE_S for reserve in scenario.reserves):
-        yield f"reserves quicker than {LEAST_DEADLINE_S:g} s (deadline_s)"

@@ -20,7 +20,6 @@ from wattlease_lab.scenario.schema import load
     ("name", "key"),
     [
         ("gentle", "ramp_mw_per_min"),
-        ("blink", "deadline_s"),
     ],
 )
 def test_no_back_end_runs_it(tmp_path, name, key):
