@@ -26,6 +26,16 @@ That is quadratic, so it is spread over steps of four intervals, each on the new
 
 The cores were shared, so these are rough. Laying out a chain of windows that share their parked jobs had compared every slot with every later one.
 
+On real processes with 12,000 servers, a client sent a light read every 60 ms meanwhile. With nothing being judged its slowest took 39 ms.
+
+| intervals, with parking in the peak | answered in | slowest read |
+| --- | --- | --- |
+| 48, accepted, twice | 0.72, 0.73 s | 39, 36 ms |
+| 48, refused; its offers were then accepted together | 0.68 s | 21 ms |
+| 400, accepted | 5.4 s | 417 ms, which I have not explained |
+
+No lease lapsed, and the leader stayed.
+
 ## The file
 
 It is read in one place, and the page sends its file there. Of 102 variants of two sample files, as spreadsheets and people save them, none was misread and none crashed.

@@ -7,6 +7,7 @@ from tests.control.live import LiveSite
 from wattlease.control.events import reach
 from wattlease.model import api
 from wattlease_lab.backends.simulated.network import NetworkConditions
+from wattlease_lab.scenario.schema import JobProfile
 
 pytestmark = pytest.mark.slow
 
@@ -36,6 +37,16 @@ def test_a_quick_site_sells_a_third_of_a_second_and_measuring_lowers_nothing(liv
     live.wait(3)
     assert len({sample.site_w for sample in live.cluster.samples[seen:]}) == 1
     assert_delivers(live, mw, 0.33)
+
+
+def test_answers_to_a_measurement_are_not_taken_for_stuck_meters():
+    live = LiveSite(
+        20, workloads=(JobProfile("work", "gpu", 6500, slowdown=0.5, true_busy_w=5500),)
+    )
+    live.wait(12)
+    book(live, "r", 0.01)
+    live.wait(3)
+    assert live.status().baseline_range_mw is None
 
 
 def test_a_slow_site_refuses_half_a_second_under_any_leader_and_keeps_what_it_sells(live):

@@ -173,7 +173,7 @@ class Estimator:
         changes, timing, draws = self._changes, self._site.timing, models.most
         verified = changes.verified(standing, draws)
         metered, mean_w = self._metered(standing, draws, verified), self._mean_w(standing, models)
-        changes.note_readings(standing, mean_w, draws)
+        changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
         return self.envelope_type(
             self._inventory,
