@@ -18,6 +18,7 @@ from wattlease.model.calls import REMEMBERED_S, Call
 from wattlease.model.jobs import JobSpec, Tenants
 from wattlease.model.relay_pairs import pairs_of, with_relays
 from wattlease.model.reserves import ReserveRequest
+from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.site import Relay
 from wattlease.model.site_changes import fixed_settings
 from wattlease.model.standing import StandingLimitRequest
@@ -222,6 +223,26 @@ def early_enrolment_revocation(site):
     site.do(api.CreateEnrolment(SECRET, (site.spare,)))
 
 
+def schedule(site, revision):
+    interval = ScheduleInterval(site.world.calendar(3600), site.world.calendar(5400), limit_mw=1)
+    return api.SubmitSchedule(ScheduleRequest("day", (interval,), revision))
+
+
+def replaced_schedule(site):
+    yield schedule(site, 0)
+    site.do(schedule(site, 1))
+
+
+def early_revision(site):
+    yield schedule(site, 1)
+    site.do(schedule(site, 0))
+
+
+def early_schedule_cancel(site):
+    yield api.CancelSchedule("day")
+    site.do(schedule(site, 0))
+
+
 def reserve(site, **terms):
     since = site.world.calendar(0)
     terms = {"id": "r", "mw": 0.002, "deadline_s": 10, "hold_s": 5} | terms
@@ -320,6 +341,9 @@ STORIES = [
     Story(api.RevokeToken, revoke_token),
     Story(api.CreateEnrolment, turned_away_enrolment),
     Story(api.RevokeEnrolment, early_enrolment_revocation),
+    Story(api.SubmitSchedule, replaced_schedule),
+    Story(api.SubmitSchedule, early_revision),
+    Story(api.CancelSchedule, early_schedule_cancel),
     Story(api.BookReserve, withdrawn_reserve),
     Story(api.CallReserve, early_reserve_call),
     Story(api.CancelReserve, reserve_cancel),
@@ -347,6 +371,7 @@ def test_every_route_that_changes_anything_is_here():
     changing = {x.request for x in ROUTES if x.method != "GET"} - {
         api.PreviewEvent,
         api.PreviewReserve,
+        api.PreviewSchedule,
         api.PreviewStandingLimit,
     }
     assert changing == {x.request for x in ROUTES if x.changes}
