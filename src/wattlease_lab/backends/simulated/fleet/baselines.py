@@ -39,7 +39,9 @@ def check(
                 problems.append(f"has a figure that {site} never reported")
             elif in_budget and _is_stale(used, link, event):
                 problems.append(f"rests on {site}'s report of {used.made_s:.1f} s, not its newest")
-            elif off := off_the_truth(meters[site], None, servers, used.spans, used.range_w):
+            elif used.spans and (
+                off := off_the_truth(meters[site], None, servers, used.spans, used.range_w)
+            ):
                 problems.append(f"at {site} {off}")
         yield from (Finding("target", f"{event.sent.id}: its baseline {x}") for x in problems)
 
