@@ -91,3 +91,10 @@ def test_a_value_out_of_bounds_gets_a_sentence_that_names_the_limit(kind, path, 
     with pytest.raises(ApiError) as refusal:
         parse(ROUTE_OF[kind], path, (), json.dumps(body).encode())
     assert refusal.value.message.startswith(sentence)
+
+
+@pytest.mark.parametrize("at", ["9999-12-31T23:59:59-23:00", "0001-01-01T00:00:00+23:00"])
+def test_a_time_that_utc_cannot_hold_is_turned_away(http, cluster, at):
+    body = {"number": 1, "limit_mw": 1, "sent_at": at}
+    answer = http.post("/v1/standing-limits/feed/limit", json=body)
+    assert (answer.status_code, cluster.asked) == (400, []) and "out of range" in answer.text

@@ -9,10 +9,20 @@ import msgspec
 import pytest
 
 from tests.audit.oddities import KINDS, OFTEN, ROUTED, Oddities
+from tests.control.live import LiveSite
 from tests.fleet.live import LiveFleet
 from wattlease.api import ApiError, Client
 from wattlease.api.routes import ROUTE_OF
-from wattlease.model.api import Caller, PreviewEvent, ShareRequest, SubmitEvent
+from wattlease.model.api import (
+    BookStandingLimit,
+    Caller,
+    GetLimitReport,
+    GetStatus,
+    PreviewEvent,
+    SetLimit,
+    ShareRequest,
+    SubmitEvent,
+)
 from wattlease.replication.proposals import REQUEST_CRASHED
 from wattlease_lab.backends.local.sandbox import Sandbox
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -106,6 +116,19 @@ def test_nor_do_they_crash_a_fleet_or_its_sites(seed):
     assert SubmitEvent in dict(answers)
     for kind, answer in answers:
         msgspec.json.decode(answer, type=ROUTE_OF[kind].view if kind in ROUTED else object)
+
+
+@pytest.mark.virtual
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_nor_do_odd_limits_under_odd_standing_limits(seed):
+    """Among requests of every kind, few limits would find a standing limit to take them."""
+    live = LiveSite(4, layout={"halls": 2})
+    oddities = Oddities(live.cluster.site, live.world.calendar, "simulated:1", Random(seed))
+    kinds = (BookStandingLimit, GetLimitReport, GetStatus, SetLimit, SetLimit) * 40
+    for request in oddities.requests(len(kinds), kinds):
+        live.ask(request), live.wait(0.15)
+    assert any(each.taken for each in live.leader.ledger.state.standing_limits.values())
 
 
 def calendar(ahead_s):

@@ -81,11 +81,20 @@ def parse(
         rest = _rest(route, list(query), body)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ApiError("invalid", _explain(error, route)) from error
+    _check_times(rest)
     fields |= {route.body_field: rest} if route.body_field else structs.asdict(rest)
     try:
         return route.request(**fields)
     except ValueError as error:
         raise ApiError("invalid", str(error)) from error
+
+
+def _check_times(fields: Struct) -> None:
+    """A request goes to the leader with its times in UTC, where one may be past the year 9999."""
+    try:
+        msgspec.msgpack.encode(fields)
+    except OverflowError:
+        raise ApiError("invalid", "a time or a number in this request is out of range") from None
 
 
 def _rest(route: Route, query: list[tuple[str, str]], body: bytes) -> Struct:
