@@ -67,6 +67,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [admission](admission.md): the floor, and the worst 5%. Its parking order and its rule for overlapping events are **superseded** by [one-schedule](one-schedule.md).
 - [planner](planner.md): one price for a watt, and a plan that does not flap.
 - [units](units.md): a job in many parts is one unit, and why it is not one record.
+- [smoothing](smoothing.md): scouts that find a large job's trough, one server that stalled 2,400, and starting 150,000.
+- [deep-caps](deep-caps.md): two exponents and a knee, against measured GPUs.
 - [prices-over-a-tree](prices-over-a-tree.md): a price for each scope when units span scopes, and keeping prices between rounds.
 - [hard-bound](hard-bound.md): feedback, against a hard bound on the sum of caps.
 - [early-cancel](early-cancel.md): a window's mean is kept from its first second.
