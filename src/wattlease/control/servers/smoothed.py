@@ -9,7 +9,7 @@ from wattlease.control.frozen import freeze
 
 
 class SmoothedServers(NamedTuple):
-    """Each array has one element for each server of a job that is smoothed."""
+    """One element for each server of a job that is smoothed, or swings by more than it declared."""
 
     servers: Ints
     token: Ints

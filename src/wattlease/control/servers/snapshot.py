@@ -301,8 +301,12 @@ class SiteSnapshot:
         low_w = np.minimum(self.draws.low_w, high_w * (1 - swing) / (1 + swing))
         step_w: Floats = high_w - np.maximum(low_w, self.inventory.idle_w)
         if len(at := self.smoothed.servers):
-            top_w = np.where(self.draws.capless[at], high_w[at], self.smoothed.cap_w)
-            step_w[at] = np.maximum(top_w - self.smoothed.trough_w, 0)
+            cap_w, meters = self.smoothed.cap_w, self.units.size[self.units.row[at]]
+            free = (
+                self.draws.capless[at] | (cap_w >= self.inventory.peak_w[at]) & self.smoothed.found
+            )
+            trough_w = self.smoothed.trough_w * (1 - 2 * self.ratings.meter_bias / np.sqrt(meters))
+            step_w[at] = np.maximum(np.where(free, high_w[at], cap_w) - trough_w, 0)
         return step_w
 
     @derived

@@ -143,7 +143,11 @@ class Smoother:
 
     def _cap(self, snapshot: SiteSnapshot) -> None:
         self.smoothed = {job.number: job for job in self.watched if self._needs_cap(job, snapshot)}
-        each = [self._caps_of(job, snapshot) for job in self.smoothed.values()]
+        # The ramp's book must also hear of a swing that needs no cap, if it was not declared.
+        told = (
+            x for x in self.watched if x.number in self.smoothed or _is_understated(x, snapshot)
+        )
+        each = [self._caps_of(job, snapshot) for job in told]
         columns = map(np.concatenate, zip(NONE_SMOOTHED, *each, strict=True))
         self.caps = freeze(SmoothedServers._make(columns))
 
@@ -172,6 +176,8 @@ class Smoother:
     def _over_trough_w(self, job: WatchedJob, snapshot: SiteSnapshot) -> Floats:
         """By server: its share of the allowance. While there are scouts, they have all of it."""
         at, each_w = job.servers, self._each_allowed_w(job, snapshot)
+        if job.number not in self.smoothed:
+            return np.full(len(at), NEVER, np.float32)
         if not job.swing.scouting:
             return np.full(len(at), each_w, np.float32)
         peak_w, all_w = float(snapshot.inventory.peak_w[at[0]]), each_w * len(at)
@@ -185,5 +191,13 @@ class Smoother:
 
 def whole_step_w(job: WatchedJob, snapshot: SiteSnapshot) -> float:
     """Each server's step with no cap: as declared, or as seen if that is more."""
-    workload = snapshot.inventory.site.workloads[snapshot.allocations.workload[job.servers[0]]]
-    return max(2 * workload.swing * workload.busy_w, job.swing.step_w)
+    return max(_declared_step_w(job, snapshot), job.swing.step_w)
+
+
+def _is_understated(job: WatchedJob, snapshot: SiteSnapshot) -> bool:
+    return job.swing.found and job.swing.step_w > _declared_step_w(job, snapshot)
+
+
+def _declared_step_w(job: WatchedJob, snapshot: SiteSnapshot) -> float:
+    profiles, workload = snapshot.profiles, snapshot.allocations.workload[job.servers[0]]
+    return float(2 * profiles.swing[workload] * profiles.declared_w[workload])
