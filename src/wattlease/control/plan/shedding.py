@@ -16,6 +16,7 @@ from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
 from wattlease.control.remembered import remembered
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model.draws import cap_for_level_w
 from wattlease.model.timing import LeaseTime
 
@@ -23,8 +24,6 @@ LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
 """An excess that is already due is cut within this, however slow pauses are."""
 ROUNDS = 20
-LARGE_UNIT = 65
-"""Of servers. A smaller unit goes all the way to the plan in one order, unless it is smoothed."""
 
 
 def _is_taken_in_part(snapshot: SiteSnapshot, plan: Plan, row: int, spare_w: float) -> bool:

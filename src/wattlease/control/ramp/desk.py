@@ -24,7 +24,7 @@ from wattlease.control.ramp.queue import (
     waits_for_slices_to_end,
 )
 from wattlease.control.ramp.ripple import SiteRipple, Troughs
-from wattlease.control.ramp.saves import SaveClaims
+from wattlease.control.ramp.saves import SHARE, SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
 from wattlease.control.ramp.starts import StartClaims
 from wattlease.control.ramp.strays import StraySwings
@@ -223,6 +223,9 @@ class RampDesk:
         # In a clear book the first raise goes whatever its size, so it must choose its moment.
         alone = book.is_clear(now) and not queue.fills_gap
         if alone and not ripple.is_good_moment(raises[:1], queue.needed):
+            if queue.needed and raises.quick_w[0] > SHARE * book.room_w:
+                # A save that began now would still have its room when the moment came.
+                book.note_wait(Cause.RAISE, priority, now, for_overdue=True)
             return raises[:0]
         # A probe's slices end soon, and then there is more room.
         alone = alone and not (wanted.measuring.any() and ripple.shapes_w.any())

@@ -5,9 +5,9 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, excess
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, excess
 from wattlease.control.groups import Groups
-from wattlease.control.plan.balance import fillers, release_order
+from wattlease.control.plan.balance import MOST_A_PASS, fillers, release_order
 from wattlease.control.plan.raises import Raises
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
@@ -47,10 +47,24 @@ class Releases:
             sizes_w = np.ptp(ripple_w - np.cumsum(pulses[order].each_w(), axis=0), axis=1)
             if sizes_w.max() > max(room_w, np.ptp(ripple_w)):
                 return raises[:0]
+        order = self._with_bystanders(order, free_w)
         turn = np.full(self._jobs.count, -1)
         turn[order] = np.arange(len(order))
         chosen = np.flatnonzero(turn[job] >= 0)
         return raises[chosen[np.argsort(turn[job[chosen]], kind="stable")]]
+
+    def _with_bystanders(self, order: Ints, free_w: float) -> Ints:
+        """If these jobs would leave most of `free_w` unused, add those that end no slices.
+
+        Only a few jobs a round get past a sliced gang that cannot yet be released. On a very large
+        site those are a hundredth of what the ramp has room for.
+        """
+        jobs, raises = self._jobs, self.raises
+        if free_w == NEVER or jobs.sum(raises.quick_w + raises.slow_w)[order].sum() > free_w / 4:
+            return order
+        bystanders = jobs.tally(self._ends_slices) == 0
+        bystanders[order] = False
+        return np.append(order, np.flatnonzero(bystanders)[:MOST_A_PASS])
 
     def mending(self, ripple_w: Floats) -> Raises:
         """The releases that cut down a ripple which has outgrown its room.

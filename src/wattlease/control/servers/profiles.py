@@ -8,12 +8,11 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.readings import ServerReadings
 from wattlease.control.servers.speed_curves import SLOWDOWN_RANGE, SpeedCurves, SpeedFits
+from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model.leases import MEAN_SAMPLES
 from wattlease.model.site import Workload
 from wattlease.model.timing import LeaseTime
 
-OWN_CURVE_SERVERS = 65
-"""A job of this size has its own speed learned. Smaller ones share their workload's."""
 PEAK_NOISE = 0.03
 """An agent's peak is the highest of many noisy readings."""
 RAISE_RETRIED_S = 6.0
@@ -143,7 +142,7 @@ class Profiles:
         workload = allocations.workload[allocations.units.heads[chosen]]
         self._fits = self._fits.after(workload, share[chosen], speed[chosen])
         usual = self._fits.curves(self._declared)
-        large = chosen[allocations.units.size[chosen] >= OWN_CURVE_SERVERS]
+        large = chosen[allocations.units.size[chosen] >= LARGE_UNIT]
         heads = self._learn_own(allocations, large, share[large], speed[large])
         own = self._own_fits.curves(usual.of(allocations.workload[heads]))
         self._curves = freeze(SpeedCurves(*map(np.append, usual, own)))

@@ -10,6 +10,9 @@ from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
 from wattlease.model.slices import pattern_of
 
+LARGE_UNIT = 65
+"""A job with this many servers is worth treating apart from the others of its workload."""
+
 
 class Means(NamedTuple):
     """What a mode allows beside caps."""
@@ -85,9 +88,12 @@ def has_slices(parts: Iterable[JobSpec], site: Site) -> bool:
     """Whether the servers of a job that allows slices are ever to slice it.
 
     A server that has no lease and cannot cap slices its job by itself, which stalls all its ranks.
-    That must not happen to a job whose return from a stall would break the ramp limit.
+    That must not happen to a job whose return from a stall would break the ramp limit, nor to a
+    large one that the leader itself would never slice.
     """
-    whole = (part for part in parts if not part.tenants)  # A shared server has other jobs too.
+    whole = [part for part in parts if not part.tenants]  # A shared server has other jobs too.
+    if sum(part.servers for part in whole) >= LARGE_UNIT:
+        return can_pause_together(whole, site)
     return sum(_least_step_w(part, site) for part in whole) <= ramp_limit.largest_step_w(site)
 
 
