@@ -20,6 +20,7 @@ from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.speed_curves import KNEE, SpeedCurves
+from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model.draws import cap_for_level_w, level_under_cap_w
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
@@ -72,8 +73,10 @@ def _runs_on(view: SiteSnapshot) -> Mask:
     """The servers that no lapse slows: their caps fail, and their jobs are too large to slice."""
     stuck = view.silent & view.has_job & view.draws.capless
     at, inventory = np.flatnonzero(stuck), view.inventory
-    step_w = view.units.size[view.units.row[at]] * (inventory.min_cap_w[at] - inventory.idle_w[at])
+    size = view.units.size[view.units.row[at]]
+    step_w = size * (inventory.min_cap_w[at] - inventory.idle_w[at])
     stuck[at] = step_w > ramp_limit.largest_step_w(inventory.site)
+    stuck[at] |= (size >= LARGE_UNIT) & ~view.allocations.pausable[at]
     return stuck
 
 
