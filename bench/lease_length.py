@@ -183,15 +183,15 @@ def offers(scenario, timings):
     process = site.leader()
     leader = process.core.leader
     snapshot = leader.observe(process.clock.read())
-    schedule, baseline_w = leader.schedules.current(snapshot), leader.history.baseline_w(WHOLE_SITE)
+    agenda, baseline_w = leader.agendas.current(snapshot), leader.history.baseline_w(WHOLE_SITE)
     for chosen in timings:
         inventory = Inventory(replace(site.cluster.site, timing=chosen), has_switches=True)
         retimed = dataclasses.replace(snapshot, inventory=inventory)
-        floor_cache = dataclasses.replace(schedule.floor_cache, snapshot=retimed)
+        floor_cache = dataclasses.replace(agenda.floor_cache, snapshot=retimed)
         for deadline_s in DEADLINES_S:
             due = snapshot.now + deadline_s
             asked = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, snapshot.now, due, due + 60)
-            firm_w, _ = Admission(schedule.under(floor_cache), asked).offer()
+            firm_w, _ = Admission(agenda.under(floor_cache), asked).offer()
             rows.append((f"{label(chosen)}: firm in {deadline_s} s", firm_w / 1e6, "MW", min))
     return rows
 

@@ -44,3 +44,7 @@ Two ordinary ones with exponents were rejected, and are now read. The other 33 r
 ## Random runs
 
 `simulate --contracts` holds the plant to what clients sent, and checks that every read shows the whole of one revision. Its first 40 seeds all passed, which made me doubt it, so three bugs are planted in its tests.
+
+## The word
+
+The leader's plan of its commitments was called the schedule, and older entries here still call it that. Grids own the word, so the leader's is now the *agenda*.

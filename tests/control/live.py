@@ -45,8 +45,8 @@ class LiveSite:
     def snapshot(self):
         return self.leader.observe(self.cluster.leader().clock.read())
 
-    def schedule(self):
-        return self.leader.schedules.current(self.snapshot())
+    def agenda(self):
+        return self.leader.agendas.current(self.snapshot())
 
     def wait(self, seconds):
         self.world.run_for(seconds)

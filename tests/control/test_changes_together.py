@@ -30,4 +30,4 @@ def test_drains_leave_a_booking_the_servers_that_it_must_switch_off():
     assert live.event("e", 10, notice_s=600, limit_mw=limit_mw).result == "accepted"
     idle = [node.name for node in live.ask(api.ListNodes()).items if node.job is None]
     assert 0 < granted(live.ask_together([api.DrainNode(name) for name in idle])) < 5
-    assert all(slot.holds for slot in live.schedule().slots)
+    assert all(slot.holds for slot in live.agenda().slots)

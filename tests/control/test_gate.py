@@ -57,7 +57,7 @@ class Sequence:
             self.story.append(f"{self.live.world.t_s:.1f} s: {step.__name__}")
             step()
             self.live.wait(self.rng.choice((0.1, 2, 8, 20)))
-            self.check_schedule()
+            self.check_agenda()
         self.spend_the_fault_budget()
         ends = (self.seconds(event.end) for event in self.views())
         self.live.wait(max([*ends, self.live.world.t_s + 30]) + 5 - self.live.world.t_s)
@@ -204,19 +204,17 @@ class Sequence:
             by = self.live.world.calendar(amendment.within_s)
             require(last.since <= by, "accepted with another deadline", event.id)
 
-    def check_schedule(self):
+    def check_agenda(self):
         for _ in range(SETTLE_S):
             owed = {x.id for x in self.views() if x.state in ("booked", "shedding", "holding")}
-            schedule = self.live.schedule()
-            require(owed <= {x.id for x in schedule.limits}, "not in the schedule", owed)
-            to_come = (
-                x for x in schedule.slots if x.need.limit.due - schedule.lead_s > schedule.now
-            )
+            agenda = self.live.agenda()
+            require(owed <= {x.id for x in agenda.limits}, "not in the agenda", owed)
+            to_come = (x for x in agenda.slots if x.need.limit.due - agenda.lead_s > agenda.now)
             if not (unsure := [slot for slot in to_come if not slot.holds]):
                 return
             self.live.wait(1)
         facts = [(x.need.limit.id, x.need.short_w, x.late_s) for x in unsure]
-        raise BrokenError("not in the schedule", facts)
+        raise BrokenError("not in the agenda", facts)
 
     def power_w(self, hall=None):
         samples = self.live.cluster.samples

@@ -11,9 +11,9 @@ from wattlease.control.limits import Limit, binding
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.plan.levels import aims_w, levels
 from wattlease.control.plan.planner import Planner
+from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.rehearsal import has_shadow, under_control
-from wattlease.control.power.schedule import Schedule
-from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.power.slots import Need
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -28,7 +28,7 @@ MOST_NAMED = 20
 
 @dataclass(eq=False)
 class Forecaster:
-    schedules: ScheduleSource
+    agendas: AgendaSource
     allocations: Allocations
     throughput: Throughput
 
@@ -38,27 +38,27 @@ class Forecaster:
         """What a refused request would get but for shadow mode. None if that is not why."""
         if not has_shadow(snapshot.inventory, limit.scope) or limit.due <= snapshot.now:
             return None
-        schedule = under_control(self.schedules.current(snapshot))
-        admission = events.admission(event, limit, schedule)
+        agenda = under_control(self.agendas.current(snapshot))
+        admission = events.admission(event, limit, agenda)
         feasible_w, reason = admission.offer()
         accepted = not snapshot.unmetered(limit.scope)
         accepted = accepted and admission.accepts()
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6
         view = views.Foresight(accepted, *megawatts, reason, 0, 0, 0, 0, 0.0)
         if accepted:
-            self.add_cost(view, limit, admission.need(), schedule)
+            self.add_cost(view, limit, admission.need(), agenda)
         return view
 
     def add_cost(
-        self, view: views.Foresight, limit: Limit, need: Need | None, schedule: Schedule
+        self, view: views.Foresight, limit: Limit, need: Need | None, agenda: Agenda
     ) -> None:
         """Fill in the jobs that keeping the limit would slow, stop or move."""
-        snapshot = schedule.floor_cache.snapshot
+        snapshot = agenda.floor_cache.snapshot
         others = [
-            x for x in self.schedules.commitments.limits if x.due < limit.end and limit.due < x.end
+            x for x in self.agendas.commitments.limits if x.due < limit.end and limit.due < x.end
         ]
         wanted = [levels(each, snapshot) for each in (limit, *binding(others, NEVER))]
-        moved, parked, freed_w = foresee(wanted[0], schedule, need, self.allocations)
+        moved, parked, freed_w = foresee(wanted[0], agenda, need, self.allocations)
         wanted[0].aim_w += freed_w
         planner = Planner(snapshot, wanted[0].at, aims_w(wanted), gone=moved | parked)
         plan = planner.solve(aims_w(wanted))
@@ -69,7 +69,7 @@ class Forecaster:
         speed = np.where(moved, 1.0, np.where(parked, 0.0, speed))
         view.jobs_moved, view.jobs_parked = int(moved.sum()), int(parked.sum())
         if isinstance(view, views.Preview) and (moved.any() or parked.any()):
-            since = self.schedules.commitments.clock.calendar(_leaving_at(limit, schedule))
+            since = self.agendas.commitments.clock.calendar(_leaving_at(limit, agenda))
             heads, live = snapshot.units.heads, self.allocations
             view.leaving = views.LeavingJobs(
                 since, _ids(heads[parked], live), _ids(heads[moved], live)
@@ -85,11 +85,11 @@ class Forecaster:
                 view.jobs_capped, view.work_lost = count - view.jobs_sliced - view.jobs_paused, lost
 
 
-def _leaving_at(limit: Limit, schedule: Schedule) -> LeaseTime:
+def _leaving_at(limit: Limit, agenda: Agenda) -> LeaseTime:
     """Jobs leave in its slot if it needs them to, and otherwise once shedding has begun."""
-    slots = schedule.of([*schedule.limits, limit]).slots
+    slots = agenda.of([*agenda.limits, limit]).slots
     since = next((slot.since for slot in slots if slot.need.limit is limit), limit.start)
-    return max(since, schedule.now)
+    return max(since, agenda.now)
 
 
 def _ids(heads: Ints, allocations: Allocations) -> list[str]:

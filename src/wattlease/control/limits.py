@@ -75,7 +75,7 @@ class Limit:
 
     @property
     def key(self) -> tuple[str, float]:
-        """The same in two schedules, for the same part of an event."""
+        """The same in two agendas, for the same part of an event."""
         return self.id, round(self.due, 1)
 
     @property

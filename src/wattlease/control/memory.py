@@ -48,7 +48,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `ScheduleDesk.*`         schedules that are being judged, which clients also send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
-  `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `ScheduleSource`, `Forecaster`, `Baselines`,
+  `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
   `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`,
   `Decisions`, `Outbox`   caches and plumbing
 """

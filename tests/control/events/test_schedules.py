@@ -46,7 +46,7 @@ def test_a_day_of_half_hours_with_parking_in_its_peak_is_accepted_whole(live):
     view = submit(live, intervals(live, day(PARKING_MW)))
     assert (view.result, view.state) == ("accepted", "booked")
     assert booked_mw(live) == day(PARKING_MW)
-    assert sum(bool(slot.need.count) for slot in live.schedule().slots) == 6
+    assert sum(bool(slot.need.count) for slot in live.agenda().slots) == 6
     assert not live.status().at_risk
     assert [line.action for line in live.ask(api.ListAudit(limit=2)).items].count(
         "schedule accepted"

@@ -13,10 +13,10 @@ class CountingCapacity(Capacity):
         return super().objection(*given, **named)
 
 
-def test_like_moves_are_put_to_the_schedule_once():
+def test_like_moves_are_put_to_the_agenda_once():
     live = LiveSite(40, layout={"halls": 2}, jobs=(JobGroup("work", 12), JobGroup("work", 4, 2)))
     assert live.event("e", 10, notice_s=60, drop_mw=0.01).result == "accepted"
-    capacity, inventory = CountingCapacity(live.schedule()), live.leader.inventory
+    capacity, inventory = CountingCapacity(live.agenda()), live.leader.inventory
     jobs = live.leader.ledger.state.jobs.values()
     leaving = [job for job in jobs if inventory.hall[inventory.site.index_of[job.servers[0]]] == 0]
     assert [capacity.promise(job, [1]) for job in leaving] == [1] * 8

@@ -116,7 +116,7 @@ def test_unregistered_load_runs_free_until_an_event_and_then_shows_as_slowed():
 
 def added_w(live, request):
     """To the site's floor, if this start were granted."""
-    floors = live.schedule().floor_cache
+    floors = live.agenda().floor_cache
     with_it = replace(floors, arrivals=live.leader.arrivals.let_in(floors.snapshot, request))
     return with_it.floor(WHOLE_SITE, True).power_w - floors.floor(WHOLE_SITE, True).power_w
 

@@ -39,7 +39,7 @@ def test_servers_are_offered_only_if_there_is_time_for_them_to_power_off(deadlin
     event = live.take_offer("e", deadline_s)
     for _ in range(deadline_s // 10):
         live.wait(10)
-        holds = all(slot.holds for slot in live.schedule().slots)
+        holds = all(slot.holds for slot in live.agenda().slots)
         assert holds or (not off and live.snapshot().draws.capless.any()), "until it is retried"
     assert live.power_mw() < event.target_mw
     assert live.status().servers.off == off

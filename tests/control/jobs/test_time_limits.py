@@ -60,7 +60,7 @@ def test_an_endless_job_is_stopped_soon_after_its_limit_whoever_leads(upset):
     assert live.ask(api.GetJob("job")).why.startswith("it ran past its time limit")
 
 
-def test_time_in_which_a_gang_had_a_silent_server_is_given_back_and_the_schedule_knows():
+def test_time_in_which_a_gang_had_a_silent_server_is_given_back_and_the_agenda_knows():
     live = LiveSite(4, jobs=NO_JOBS)
     live.submit("gang", servers=4, time_limit_s=60)
     live.wait(20)

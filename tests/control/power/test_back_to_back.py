@@ -40,7 +40,7 @@ def test_whatever_is_easier_than_an_accepted_limit_is_accepted_in_pieces(notice_
     live = site(checkpoint_gb=20, storage_gb_per_s=0.8)
     [whole] = book(live, [DEEPEST_MW], notice_s, 7 * HOLD_S)
     assert whole.result == "accepted", whole.reason
-    [slot] = live.schedule().slots
+    [slot] = live.agenda().slots
     assert slot.until - slot.since > 250
     live.ask(api.CancelEvent(whole.id))
     for name, limits_mw in STAIRCASES.items():

@@ -198,9 +198,7 @@ def test_jobs_that_would_restore_the_load_stay_out_if_the_stated_target_cannot_b
         live.submit(f"new{number}", pause="never")
     live.wait(20)
     assert live.status().jobs["queued"] > 0
-    assert (
-        live.schedule().floor_cache.floor(-1, True).parking.power_w.min() <= event.target_mw * 1e6
-    )
+    assert live.agenda().floor_cache.floor(-1, True).parking.power_w.min() <= event.target_mw * 1e6
 
 
 def test_a_booking_that_is_brought_forward_is_confirmed():

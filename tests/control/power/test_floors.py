@@ -20,7 +20,7 @@ EXACT = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter
 
 
 def floor(live, *timing, **options):
-    return live.schedule().floor_cache.floor(WHOLE_SITE, True, *timing, **options)
+    return live.agenda().floor_cache.floor(WHOLE_SITE, True, *timing, **options)
 
 
 @pytest.fixture(scope="module")

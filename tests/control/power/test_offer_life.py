@@ -119,11 +119,11 @@ def test_a_one_second_offer_stands_while_meters_still_show_jobs_that_have_left(a
 def test_an_offer_is_accepted_with_a_moment_less_whatever_its_deadline(servers):
     """Cover for failed caps comes in whole servers, so a floor does not fall evenly with time."""
     live = LiveSite(servers, jobs=(JobGroup("work", servers, pausable=False),))
-    schedule = live.schedule()
-    now, baseline_w = schedule.now, live.power_mw() * 1e6
+    agenda = live.agenda()
+    now, baseline_w = agenda.now, live.power_mw() * 1e6
 
     def admission(left_s, target_w):
-        return Admission(schedule, Limit("e", 0, -1, target_w, baseline_w, now, now + left_s, 1e9))
+        return Admission(agenda, Limit("e", 0, -1, target_w, baseline_w, now, now + left_s, 1e9))
 
     for left_s in np.arange(2.5, 10, 0.05).tolist():
         target_w = baseline_w - admission(left_s, 0).offer().drop_w

@@ -1,4 +1,4 @@
-"""Admission: several commitments in one schedule, and job starts against it."""
+"""Admission: several commitments in one agenda, and job starts against it."""
 
 from dataclasses import replace
 from itertools import pairwise
@@ -22,7 +22,7 @@ def test_halls_with_one_deadline_get_the_storage_one_after_another():
     last = live.event("2", 200, drop_mw=alone_mw, hall="2")
     assert last.result == "refused"
     assert pausing_mw + 0.001 < last.feasible_mw < alone_mw
-    slots = live.schedule().slots
+    slots = live.agenda().slots
     assert len(slots) >= 2
     assert all(slot.holds for slot in slots)
     assert all(one.until <= other.since for one, other in pairwise(slots))
@@ -42,9 +42,9 @@ def test_parking_moves_ahead_of_an_event_that_would_pause_its_jobs():
     live = LiveSite()
     live.take_floor("park", 10, notice_s=2000)
     live.take_floor("pause", 10, notice_s=1700, hold_s=600)
-    schedule = live.schedule()
-    pause = next(limit for limit in schedule.limits if limit.id == "pause")
-    assert all(slot.holds and slot.until < pause.due for slot in schedule.slots)
+    agenda = live.agenda()
+    pause = next(limit for limit in agenda.limits if limit.id == "pause")
+    assert all(slot.holds and slot.until < pause.due for slot in agenda.slots)
     assert live.status().risks == []
 
 
@@ -105,12 +105,12 @@ def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
 
 def test_a_placement_counts_before_it_is_committed():
     live = LiveSite(jobs=(JobGroup("work", 10),))
-    before_w = live.schedule().floor_cache.floor(-1, True).power_w
+    before_w = live.agenda().floor_cache.floor(-1, True).power_w
     live.submit("gang", servers=8)
     while not live.leader.arrivals.placing:
         live.wait(0.0002)
     assert live.leader.ledger.job_named["gang"].state == "queued"
-    assert live.schedule().floor_cache.floor(-1, True).power_w > before_w + 8 * 3400
+    assert live.agenda().floor_cache.floor(-1, True).power_w > before_w + 8 * 3400
 
 
 def test_a_start_waits_for_an_offer_to_be_taken_and_polling_does_not_hold_it_for_ever():
@@ -231,12 +231,12 @@ def test_an_offer_beside_a_chain_of_parking_bookings_lays_out_only_those_near_it
     live = LiveSite()
     for n in range(1, 31):
         live.take_floor(f"e{n}", 10, notice_s=3000 * n)
-    schedule, placed = live.schedule(), []
-    assert len(schedule.slots) == 30
-    place = schedule._place
-    schedule._place = lambda *arguments: placed.append(arguments) or place(*arguments)
-    draft = replace(schedule.limits[10], id="draft")
-    assert schedule.eroded_by(draft, None, 0.0) is None
+    agenda, placed = live.agenda(), []
+    assert len(agenda.slots) == 30
+    place = agenda._place
+    agenda._place = lambda *arguments: placed.append(arguments) or place(*arguments)
+    draft = replace(agenda.limits[10], id="draft")
+    assert agenda.eroded_by(draft, None, 0.0) is None
     assert len(placed) <= 3
 
 

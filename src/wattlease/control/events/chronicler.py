@@ -26,7 +26,7 @@ class Chronicler:
     def __init__(self, desk: ReserveDesk, now: LeaseTime) -> None:
         self._desk, parts = desk, desk.reserves
         self._ledger, self._clock, self._decisions = parts.ledger, parts.clock, parts.decisions
-        self._schedules, self._baselines = parts.schedules, parts.baselines
+        self._agendas, self._baselines = parts.agendas, parts.baselines
         self._sampled_at = self._offered_at = self._logged_at = now
         self._deadlines = cycle(OFFER_DEADLINES_S)
         self._part: Hour | None = None
@@ -69,10 +69,10 @@ class Chronicler:
     def _firm_w(self, snapshot: SiteSnapshot, deadline_s: float) -> float:
         """Not through the standing offer, for which starts are held back."""
         now = snapshot.now
-        schedule = self._schedules.current(snapshot).of([]).standing(NO_RESERVES)
+        agenda = self._agendas.current(snapshot).of([]).standing(NO_RESERVES)
         if has_shadow(snapshot.inventory, WHOLE_SITE):
-            schedule = under_control(schedule)
+            agenda = under_control(agenda)
         baseline_w = self._baselines.power_w(snapshot, WHOLE_SITE)
         due = now + deadline_s
         limit = Limit("", 0, WHOLE_SITE, 0.0, baseline_w, now, due, due + HOUR_S)
-        return Admission(schedule, limit).offer().drop_w
+        return Admission(agenda, limit).offer().drop_w

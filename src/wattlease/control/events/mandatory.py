@@ -11,8 +11,8 @@ import numpy as np
 from wattlease.control.limits import Limit
 from wattlease.control.power import gate
 from wattlease.control.power.admission import harm
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.floor_cache import most_w
-from wattlease.control.power.schedule import Schedule
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
 from wattlease.model.spoken import watts
@@ -38,15 +38,15 @@ def promise_firm_part(event: EventRecord, snapshot: SiteSnapshot) -> None:
     event.ordered_w, event.pursued_w = ordered_w, event.pursued_w or ordered_w
 
 
-def spare_other_promises(event: EventRecord, limit: Limit, schedule: Schedule) -> None:
+def spare_other_promises(event: EventRecord, limit: Limit, agenda: Agenda) -> None:
     """Pursue the order only as far as the gate lets the site go. `limit` is its firm part."""
 
     def objection(level_w: float) -> Limit | None:
         return gate.objection(
-            with_firm_part, schedule.of([*schedule.limits, replace(limit, ordered_w=level_w)])
+            with_firm_part, agenda.of([*agenda.limits, replace(limit, ordered_w=level_w)])
         )
 
-    with_firm_part = schedule.of([*schedule.limits, replace(limit, ordered_w=None)])
+    with_firm_part = agenda.of([*agenda.limits, replace(limit, ordered_w=None)])
     if other := objection(limit.lowest_w):
         levels_w = np.linspace(limit.lowest_w, limit.target_w, LEVELS).tolist()
         lowest = bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))

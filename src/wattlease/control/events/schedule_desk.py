@@ -155,7 +155,7 @@ class ScheduleDesk:
         if not snapshot.gate_open or snapshot.scheduler_silent:
             return False
         limits = (x for event in entry.booked for x in self._commitments.of(event.request.id))
-        return any(map(self._events.schedules.current(snapshot).needs_hold, limits))
+        return any(map(self._events.agendas.current(snapshot).needs_hold, limits))
 
     def _answer(self, waiting: _QueuedSchedule, now: LeaseTime) -> None:
         """Its entry did nothing if a cancel got into the log first."""

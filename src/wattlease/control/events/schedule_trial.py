@@ -16,7 +16,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer
-from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
 from wattlease.ledger.entries import EventAmended, ScheduleAnswered
@@ -73,7 +73,7 @@ class ScheduleTrial:
 
     def judge_next(self, snapshot: SiteSnapshot) -> None:
         place, event = self._unjudged.popleft()
-        [limit], agendas = self._commitments.parts(event), self._events.schedules
+        [limit], agendas = self._commitments.parts(event), self._events.agendas
         if fault := self._fault(event, limit, snapshot):
             fits, firm = False, FirmOffer(0.0, fault)
         else:
@@ -95,7 +95,7 @@ class ScheduleTrial:
 
     def still_stands(self, snapshot: SiteSnapshot) -> bool:
         """Whether it passes the gate as a whole. The site has moved on during its judging."""
-        booked, agenda = [x.event for x in self._drafts], self._events.schedules.current(snapshot)
+        booked, agenda = [x.event for x in self._drafts], self._events.agendas.current(snapshot)
         if any(event.cancelled_at for event in self._kept):
             return False
         if not booked:
@@ -135,7 +135,7 @@ class ScheduleTrial:
         dropped = [x.request.id for x in self._replaced.values() if x.due >= self._effective]
         return ScheduleAnswered(answer, [x.event for x in self._drafts], cut_short, dropped)
 
-    def _revised(self, agenda: Schedule) -> Schedule:
+    def _revised(self, agenda: Agenda) -> Agenda:
         replaced = {event.request.id for event in self._replaced.values()}
         return agenda.of([*(x for x in agenda.limits if x.id not in replaced), *self._limits])
 

@@ -9,11 +9,11 @@ from wattlease.control.events.bookings import PendingBookings, why_closed
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.power import gate
 from wattlease.control.power.admission import drift_w, harm
+from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.bands import Band
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
-from wattlease.control.power.schedule import Schedule
-from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.standing import StandingAnswered, StandingRecord
 from wattlease.ledger.standing_views import standing_view
@@ -35,7 +35,7 @@ class StandingLimits:
     ledger: Ledger
     baselines: Baselines
     commitments: Commitments
-    schedules: ScheduleSource
+    agendas: AgendaSource
     decisions: Decisions
     clock: CalendarClock
 
@@ -57,7 +57,7 @@ class StandingLimits:
             return
         record, now = self.judge(request, actor, snapshot), snapshot.now
         if not record.accepted:
-            self.schedules.arrivals.offered(now)
+            self.agendas.arrivals.offered(now)
         answer = partial(standing_view, at=at, reach_w=self._reach_w(record, snapshot))
         self.pending.log(
             name, record, StandingAnswered(name, record), reply, answer, snapshot.gate_open
@@ -75,7 +75,7 @@ class StandingLimits:
         if closed := why_closed(snapshot, band.scope):
             record.accepted, record.reason = False, closed
             return record
-        present = self.schedules.current(snapshot)
+        present = self.agendas.current(snapshot)
         record.accepted = gate.objection(present, present.claiming(band)) is None
         if quote or not record.accepted:
             record.feasible_w, record.reason = self._offer(band, record.load_w, snapshot)
@@ -92,7 +92,7 @@ class StandingLimits:
 
     def _reach_w(self, record: StandingRecord, snapshot: SiteSnapshot) -> float:
         band = self.commitments.moving.band(record, snapshot.now)
-        return band.reach(self.schedules.current(snapshot).floor_cache).power_w
+        return band.reach(self.agendas.current(snapshot).floor_cache).power_w
 
     def _check_count(self, new: Band) -> None:
         limits = [band.limit for band in self.commitments.standby.bands]
@@ -105,15 +105,15 @@ class StandingLimits:
 
     def _offer(self, band: Band, load_w: float, snapshot: SiteSnapshot) -> tuple[float | None, str]:
         """The lowest floor that would still be accepted a moment later, and what makes it up."""
-        schedule = self.schedules.for_offer(snapshot)
-        reach = band.reach(schedule.floor_cache)
+        agenda = self.agendas.for_offer(snapshot)
+        reach = band.reach(agenda.floor_cache)
         failover = spoken(snapshot.inventory.site.timing.failover_s)
         why = f"within {spoken(band.deadline_s)}, less {failover} for a failover, power is firm "
         why += f"down to {watts(reach.power_w)}: {reach.limited_by(reach.power_w)}"
         lowest = replace(band, floor_w=reach.power_w)
         floor_w: float | None = reach.power_w
-        if other := gate.objection(schedule, schedule.claiming(lowest)):
-            floor_w, why = _lowest_borne_w(lowest, schedule), f"{harm(other, by='')}; {why}"
+        if other := gate.objection(agenda, agenda.claiming(lowest)):
+            floor_w, why = _lowest_borne_w(lowest, agenda), f"{harm(other, by='')}; {why}"
         return floor_w and floor_w + drift_w(snapshot, band.scope, load_w), why
 
 
@@ -129,13 +129,13 @@ def _start(request: StandingLimitRequest, at: datetime) -> datetime:
     return start.astimezone(UTC)
 
 
-def _lowest_borne_w(band: Band, schedule: Schedule) -> float | None:
+def _lowest_borne_w(band: Band, agenda: Agenda) -> float | None:
     """The lowest floor that the other commitments can bear, if they cannot bear the band's own."""
 
     def is_borne(floor_w: float) -> bool:
-        return not gate.objection(schedule, schedule.claiming(replace(band, floor_w=floor_w)))
+        return not gate.objection(agenda, agenda.claiming(replace(band, floor_w=floor_w)))
 
-    low_w, high_w = band.floor_w, most_w(schedule.floor_cache.snapshot, band.scope)
+    low_w, high_w = band.floor_w, most_w(agenda.floor_cache.snapshot, band.scope)
     if high_w <= low_w or not is_borne(high_w):
         return None
     for _ in range(HALVINGS):

@@ -37,7 +37,7 @@ class DepartureQueue:
         self._count = len(heads)
         whole_gb = BACKLOG_S * snapshot.inventory.site.storage_gb_per_s
         self._room_gb = whole_gb - float(allocations.checkpoint_gb[heads].sum())
-        # The schedule allows for other jobs' bytes, but not for their waits for a safe point.
+        # The agenda allows for other jobs' bytes, but not for their waits for a safe point.
         ahead = allocations.parkable & ~allocations.saves_fail & ~idle
         for job in allocations.departing.values():
             if job.why != "parked":

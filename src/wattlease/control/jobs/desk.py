@@ -14,8 +14,8 @@ from wattlease.control.jobs.sleep import SleepManager
 from wattlease.control.jobs.tenants import TenantTeller
 from wattlease.control.jobs.time_limits import TimeKeeper
 from wattlease.control.metering.history import History
+from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.gate import GATED
-from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.term import TermParts
 from wattlease.ledger.entries import Change
@@ -28,7 +28,7 @@ class JobDesk:
     def __init__(
         self,
         term: TermParts,
-        schedules: ScheduleSource,
+        agendas: AgendaSource,
         history: History,
         seen: Callable[[], tuple[SiteSnapshot, Floats]],
         probed: Callable[[LeaseTime], Mask],
@@ -36,9 +36,9 @@ class JobDesk:
         """`seen` gives the view and each job's speed, and `probed` what probes pause."""
         inventory, ledger, allocations = term.inventory, term.ledger, term.allocations
         decisions, clock, rng, now = term.decisions, term.clock, term.rng, term.since
-        commitments, copies, ramp = schedules.commitments, schedules.copy_manager, schedules.ramp
+        commitments, copies, ramp = agendas.commitments, agendas.copy_manager, agendas.ramp
         site, grants, outbox = (inventory, allocations, term.server_table), term.grants, term.outbox
-        promises = commitments, schedules.arrivals, schedules
+        promises = commitments, agendas.arrivals, agendas
         self._outbox = outbox
         self.instances = InstanceReconciler(
             *site, grants, copies, ramp, decisions, clock, outbox, rng
@@ -49,12 +49,12 @@ class JobDesk:
         self.time_limits = TimeKeeper(allocations, decisions, clock, now)
         self.placement = Placement(*site, *promises, decisions, rng, now)
         self.scheduler = OtherScheduler(inventory, history, *promises, ramp, clock, ledger, now)
-        self.evacuation = Evacuation(allocations, commitments, schedules, copies, decisions, now)
+        self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions, now)
         found_off = self.instances.switched_off
-        self.sleep = SleepManager(*site, grants, schedules, ramp, decisions, outbox, found_off)
+        self.sleep = SleepManager(*site, grants, agendas, ramp, decisions, outbox, found_off)
         shown = self.instances, self.checkpoints, seen, self.placement.held_by, probed
         self.requests = JobRequestHandler(
-            inventory, ledger, allocations, grants, copies, commitments, schedules, rng, *shown
+            inventory, ledger, allocations, grants, copies, commitments, agendas, rng, *shown
         )
         self.put_off = False
         """The last round's moves or starts wait for a gated change to be applied."""

@@ -16,9 +16,9 @@ from wattlease.control.jobs.savings import find_halls, worthwhile
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.round import ParkingNeeds
+from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.schedule import Schedule
-from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
@@ -49,14 +49,14 @@ def _tightest(limits: Iterable[Limit], now: LeaseTime) -> list[Limit]:
 class Evacuation:
     allocations: Allocations
     commitments: Commitments
-    schedules: ScheduleSource
+    agendas: AgendaSource
     copy_manager: CopyManager
     decisions: Decisions
     now: InitVar[LeaseTime]
 
     def __post_init__(self, now: LeaseTime) -> None:
         count = self.allocations.inventory.count
-        self.promised = PromisedParking(self.commitments, self.schedules.governor, count)
+        self.promised = PromisedParking(self.commitments, self.agendas.governor, count)
         self._leaving_since = np.full(count, NEVER)
         self._ticked_at = LONG_AGO
         self._memory = self.commitments.memory
@@ -80,7 +80,7 @@ class Evacuation:
     def needs(self, snapshot: SiteSnapshot, server: int) -> bool:
         """Whether some event would keep a job that is parked from this server away."""
         acting = (x for name in self.commitments.acting for x in self.commitments.of(name))
-        scopes = self.schedules.current(snapshot).kept_down | {limit.scope for limit in acting}
+        scopes = self.agendas.current(snapshot).kept_down | {limit.scope for limit in acting}
         return not scopes.isdisjoint((int(self.allocations.inventory.hall[server]), WHOLE_SITE))
 
     def parking_needs(self) -> ParkingNeeds:
@@ -89,7 +89,7 @@ class Evacuation:
 
     def is_due(self, now: LeaseTime) -> bool:
         near = self.commitments.near
-        kept = near and near[-1].due <= self._ticked_at and not self.schedules.governor.over
+        kept = near and near[-1].due <= self._ticked_at and not self.agendas.governor.over
         at_rest = kept and not (self.commitments.acting or self.allocations.departing)
         return now - self._ticked_at >= (WHILE_KEPT_S if at_rest else EVERY_S)
 
@@ -101,14 +101,14 @@ class Evacuation:
         self.promised.rest()
         idle = self._idle(snapshot)
         if self.commitments.near or drained.any():
-            schedule = self.schedules.current(snapshot)
+            agenda = self.agendas.current(snapshot)
             no_stores = sum(self.copy_manager.up(snapshot.now).values()) < 2
             queue = DepartureQueue(
                 self.allocations, self.decisions, snapshot, resting | no_stores, idle
             )
-            self.promised.tick(schedule, queue)
+            self.promised.tick(agenda, queue)
             if not self.parking:
-                self._use_spare_storage(schedule, queue, drained)
+                self._use_spare_storage(agenda, queue, drained)
         self.sleepy = self.promised.sleepy | self._kept_asleep()
 
     def _idle(self, snapshot: SiteSnapshot) -> Mask:
@@ -118,15 +118,15 @@ class Evacuation:
         bytes_s = transfer_s(allocations.checkpoint_gb, allocations.inventory.site)
         return now - self._leaving_since > SLOW_S + bytes_s
 
-    def _use_spare_storage(self, schedule: Schedule, queue: DepartureQueue, drained: Mask) -> None:
-        snapshot, capacity = schedule.floor_cache.snapshot, Capacity(schedule)
+    def _use_spare_storage(self, agenda: Agenda, queue: DepartureQueue, drained: Mask) -> None:
+        snapshot, capacity = agenda.floor_cache.snapshot, Capacity(agenda)
         for job in capacity.keep_for_moves():
             if job.state == "leaving" and capacity.would_strand(job):
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
-        promised = {slot.need.limit.id for slot in schedule.slots}
+        promised = {slot.need.limit.id for slot in agenda.slots}
         for limit in _tightest(capacity.near, snapshot.now):
             if limit.id not in promised:
-                self._save_throughput(limit, schedule, capacity, queue)
+                self._save_throughput(limit, agenda, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
         for _, job in queue.jobs_in(
             np.flatnonzero(queue.heard & (snapshot.units.tally(drained) > 0))
@@ -140,9 +140,9 @@ class Evacuation:
                     break
 
     def _save_throughput(
-        self, limit: Limit, schedule: Schedule, capacity: Capacity, queue: DepartureQueue
+        self, limit: Limit, agenda: Agenda, capacity: Capacity, queue: DepartureQueue
     ) -> None:
-        snapshot = schedule.floor_cache.snapshot
+        snapshot = agenda.floor_cache.snapshot
         wanted = levels(limit, snapshot)
         savings = worthwhile(wanted, snapshot, queue.able & snapshot.units.within(limit.scope))
         if (savings.sleepy & ~snapshot.has_job).any():
@@ -159,7 +159,7 @@ class Evacuation:
                 break
         if moving:
             return
-        for _, job in queue.jobs_in(_few(limit, schedule, savings.parks)):
+        for _, job in queue.jobs_in(_few(limit, agenda, savings.parks)):
             if queue.has_room(job) and capacity.has_storage_for(job):
                 self.commitments.act_for(limit.id, Preparations([job.number]))
                 queue.send(job, "parked")
@@ -194,14 +194,14 @@ def _kinds(servers: Mask, inventory: Inventory) -> list[tuple[str, str]]:
     return [(halls[hall], types[kind].name) for hall, kind in pairs]
 
 
-def _few(limit: Limit, schedule: Schedule, rows: Ints) -> Ints:
+def _few(limit: Limit, agenda: Agenda, rows: Ints) -> Ints:
     """Once shedding has begun, only other jobs giving way lets a paused one checkpoint."""
-    snapshot = schedule.floor_cache.snapshot
+    snapshot = agenda.floor_cache.snapshot
     inventory, units = snapshot.inventory, snapshot.units
-    if not len(rows) or snapshot.now < limit.due - schedule.lead_s:
+    if not len(rows) or snapshot.now < limit.due - agenda.lead_s:
         return rows
     running_w = units.sum(inventory.min_cap_w - inventory.idle_w)
-    headroom_w = limit.target_w - schedule.floor_cache.floor(limit.scope, True).power_w
+    headroom_w = limit.target_w - agenda.floor_cache.floor(limit.scope, True).power_w
     room_w = min(WINDOW_SHARE * limit.target_w, headroom_w)
     room_w -= float(running_w[snapshot.allocations.leaving[units.heads]].sum())
     rows = rows[running_w[rows] <= room_w]

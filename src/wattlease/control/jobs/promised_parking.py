@@ -1,12 +1,12 @@
-"""Parking the jobs that the schedule names, when it says."""
+"""Parking the jobs that the agenda names, when it says."""
 
 import numpy as np
 
 from wattlease.control.jobs.departures import DepartureQueue
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import PROMPT_S
-from wattlease.control.power.schedule import Schedule
 from wattlease.control.power.slots import Need
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -22,16 +22,16 @@ class PromisedParking:
         self.owed = np.zeros(servers, bool)
         """Those of the sleepy for which an event's deadline or target cannot wait."""
 
-    def spare(self, schedule: Schedule) -> None:
+    def spare(self, agenda: Agenda) -> None:
         """Keep running the jobs that will have to be parked before they could all resume."""
-        snapshot, now = schedule.floor_cache.snapshot, schedule.now
+        snapshot, now = agenda.floor_cache.snapshot, agenda.now
         inventory = snapshot.inventory
-        ends = [x.end for x in self._commitments.near if x.due - schedule.lead_s <= now]
+        ends = [x.end for x in self._commitments.near if x.due - agenda.lead_s <= now]
         self.spared[:] = False
-        if ends and len(schedule.limits) > 1:
+        if ends and len(agenda.limits) > 1:
             full_w = inventory.total(inventory.peak_w - inventory.idle_w, WHOLE_SITE)
-            until = max(ends) + full_w / schedule.floor_cache.rates.ramp_w_per_s
-            for slot in schedule.slots:
+            until = max(ends) + full_w / agenda.floor_cache.rates.ramp_w_per_s
+            for slot in agenda.slots:
                 if slot.need.count and slot.since < until and now < slot.until:
                     self.spared |= inventory.within(slot.need.limit.scope)
             self.spared &= snapshot.allocations.parkable
@@ -39,10 +39,10 @@ class PromisedParking:
     def rest(self) -> None:
         self.sleepy[:] = self.owed[:] = self.next_up[:] = False
 
-    def tick(self, schedule: Schedule, queue: DepartureQueue) -> None:
-        snapshot, now = schedule.floor_cache.snapshot, schedule.now
-        self.spare(schedule)
-        for slot in schedule.slots if snapshot.inventory.may_sleep else ():
+    def tick(self, agenda: Agenda, queue: DepartureQueue) -> None:
+        snapshot, now = agenda.floor_cache.snapshot, agenda.now
+        self.spare(agenda)
+        for slot in agenda.slots if snapshot.inventory.may_sleep else ():
             limit = slot.need.limit
             acting = limit.id in self._commitments.acting
             due = now >= (slot.free_from if acting else slot.begins_at)

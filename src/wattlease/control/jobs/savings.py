@@ -12,7 +12,7 @@ from wattlease.control.jobs.capacity import Capacity
 from wattlease.control.jobs.departures import jobs_in
 from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Planner
-from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.slots import PARK_FINISH_S, Need
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
@@ -92,10 +92,10 @@ def find_halls(
 
 
 def foresee(
-    wanted: Levels, schedule: Schedule, need: Need | None, live: Allocations
+    wanted: Levels, agenda: Agenda, need: Need | None, live: Allocations
 ) -> tuple[Mask, Mask, float]:
     """For a preview: the jobs that would be moved and parked, and the idle watts freed."""
-    snapshot, scope = schedule.floor_cache.snapshot, wanted.limit.scope
+    snapshot, scope = agenda.floor_cache.snapshot, wanted.limit.scope
     units, allocations = snapshot.units, snapshot.allocations
     moved, parked = np.zeros((2, units.count), bool)
     asleep = ~snapshot.has_job & ~allocations.asleep
@@ -104,7 +104,7 @@ def foresee(
     else:
         able = units.movable & units.within(scope)
         savings = worthwhile(wanted, snapshot, able)
-        moves = find_halls(wanted, savings, snapshot, Capacity(schedule), live)
+        moves = find_halls(wanted, savings, snapshot, Capacity(agenda), live)
         moved[[row for row, *_ in moves]] = True
         parked[savings.parks] = not moved.any()
         asleep &= savings.sleepy

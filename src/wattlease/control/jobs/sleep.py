@@ -11,9 +11,9 @@ from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.outbox import Outbox
 from wattlease.control.power import gate
+from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.arrivals import OFFER_LIFE_S
-from wattlease.control.power.schedule import Schedule
-from wattlease.control.power.schedules import ScheduleSource
 from wattlease.control.ramp.claims import Cause
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
@@ -46,14 +46,14 @@ OVERDUE_S = 5 * ASK_AGAIN_S
 """An order can be lost, or be for a version that has passed, a few times over."""
 
 
-def check_drain(server: int, schedule: Schedule) -> None:
+def check_drain(server: int, agenda: Agenda) -> None:
     """A drained server is never switched off, so no commitment may be counting on that."""
-    snapshot = schedule.floor_cache.snapshot
+    snapshot = agenda.floor_cache.snapshot
     kept_on = np.arange(snapshot.inventory.count) == server
-    if (already := schedule.floor_cache.kept_on) is not None:
+    if (already := agenda.floor_cache.kept_on) is not None:
         kept_on |= already
-    proposed = schedule.under(replace(schedule.floor_cache, kept_on=kept_on))
-    if limit := gate.objection(schedule, proposed):
+    proposed = agenda.under(replace(agenda.floor_cache, kept_on=kept_on))
+    if limit := gate.objection(agenda, proposed):
         name = snapshot.inventory.names[server]
         raise ProblemError(
             "conflict",
@@ -67,7 +67,7 @@ class SleepManager:
     allocations: Allocations
     server_table: ServerTable
     grants: Grants
-    schedules: ScheduleSource
+    agendas: AgendaSource
     ramp: RampDesk
     decisions: Decisions
     outbox: Outbox
@@ -84,7 +84,7 @@ class SleepManager:
         """When it was first told to shut down, until it is seen off or is back in use."""
         self._booted = np.zeros(count, bool)
         """It has been seen off since then, so no shutdown can still be under way."""
-        self._failed = self.schedules.commitments.memory.failed_off
+        self._failed = self.agendas.commitments.memory.failed_off
 
     def tick(self, snapshot: SiteSnapshot, sleepy: Mask, may_raise: bool) -> None:
         now = snapshot.now
@@ -97,11 +97,11 @@ class SleepManager:
         stopping = allocations.asleep & ~allocations.confirmed_off & ~allocations.waking
         sleepy = sleepy & ~allocations.drained
         needed = sleepy.copy()
-        schedule = self.schedules.current(snapshot)
-        for scope in schedule.kept_down:
+        agenda = self.agendas.current(snapshot)
+        for scope in agenda.kept_down:
             needed |= self.inventory.within(scope)
         # A near commitment counts on what is off, and a drained one could not be put off again.
-        for scope in {limit.scope for limit in schedule.near}:
+        for scope in {limit.scope for limit in agenda.near}:
             needed |= self.inventory.within(scope) & allocations.drained
         needed &= ~allocations.drained | allocations.confirmed_off
         self.server_table.switches.note_waking(allocations.waking, now)
@@ -146,7 +146,7 @@ class SleepManager:
         return [f"{self.inventory.names[server]}: {each.cause}" for server, each in failed]
 
     def shutdown_failed(self, server: int, cause: str) -> None:
-        """It is told again, but the schedule looks elsewhere for its watts."""
+        """It is told again, but the agenda looks elsewhere for its watts."""
         if server not in self._failed:
             self.outbox.log("shutdown failed", server=self.inventory.names[server], why=cause)
         session = int(self.server_table.readings["session"][server])

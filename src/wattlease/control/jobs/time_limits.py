@@ -106,7 +106,7 @@ class TimeKeeper:
         return end_s
 
     def _forecast(self, heads: Ints, now: LeaseTime) -> None:
-        """The schedule counts a job as there for all the time that it has been given."""
+        """The agenda counts a job as there for all the time that it has been given."""
         ends_s, limited = self.allocations.ends_s, np.flatnonzero(self.allocations.ends_s < NEVER)
         ends_s[heads] = self._end_s(heads, now)
         ends_s[limited] = ends_s[self.allocations.head[limited]]

@@ -1,4 +1,4 @@
-"""Jobs that the schedule must count though the ledger has them on no server."""
+"""Jobs that the agenda must count though the ledger has them on no server."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence

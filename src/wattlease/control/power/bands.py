@@ -1,4 +1,4 @@
-"""What a standing limit claims of the schedule: its floor must stay within reach by its deadline.
+"""What a standing limit claims of the agenda: its floor must stay within reach by its deadline.
 
 The claim is called a band, since any limit from the floor upward may be sent. The gate keeps it
 whole just as it does a reserve's. To other commitments it is an event that may hold its scope at

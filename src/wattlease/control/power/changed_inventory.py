@@ -1,4 +1,4 @@
-"""The schedule that a leader would make if the site had another inventory."""
+"""The agenda that a leader would make if the site had another inventory."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -9,11 +9,11 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Ints
 from wattlease.control.limits import Limit
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.bands import Band
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
-from wattlease.control.power.schedule import Schedule
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Measurements
@@ -32,7 +32,7 @@ _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 Scoped = TypeVar("Scoped", Limit, Band)
 
 
-def schedule_for(allocations: Allocations, present: Schedule, clock: CalendarClock) -> Schedule:
+def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) -> Agenda:
     """An added server counts as on and idle. The site must have every job's and event's names."""
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
     site = allocations.inventory.site

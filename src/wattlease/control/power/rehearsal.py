@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.servers.inventory import Inventory
 
 
@@ -11,15 +11,15 @@ def has_shadow(inventory: Inventory, scope: int) -> bool:
     return in_use and bool((inventory.shadow & inventory.within(scope)).any())
 
 
-def under_control(schedule: Schedule) -> Schedule:
+def under_control(agenda: Agenda) -> Agenda:
     """From the same readings, so that it takes no pass over the jobs."""
-    snapshot = schedule.floor_cache.snapshot
+    snapshot = agenda.floor_cache.snapshot
     shadow, allocations = snapshot.inventory.shadow, snapshot.allocations.under_control()
     inventory, units = snapshot.inventory.under_control(), allocations.units
-    kept_on = schedule.floor_cache.kept_on
-    return schedule.under(
+    kept_on = agenda.floor_cache.kept_on
+    return agenda.under(
         replace(
-            schedule.floor_cache,
+            agenda.floor_cache,
             snapshot=replace(snapshot, inventory=inventory, allocations=allocations, units=units),
             kept_on=None if kept_on is None else (kept_on & ~shadow) | allocations.drained,
         )

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from wattlease.control.arrays import Mask
-from wattlease.control.power.schedule import Schedule
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.ledger.state import Ledger
 from wattlease.model.site import Site
@@ -17,7 +17,7 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
 
 
 def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
-    """Those that need no reading and no schedule."""
+    """Those that need no reading and no agenda."""
     refusals = list(_stranded(diff, ledger))
     for title, hall in ledger.halls_promised():
         if hall not in diff.new.halls:
@@ -44,10 +44,10 @@ def _stranded(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
 
 class Refusals:
     def __init__(
-        self, diff: SiteDiff, schedule: Schedule, ledger: Ledger, relays_down: set[str]
+        self, diff: SiteDiff, agenda: Agenda, ledger: Ledger, relays_down: set[str]
     ) -> None:
-        self._diff, self._schedule, self._relays_down = diff, schedule, relays_down
-        self._snapshot = schedule.floor_cache.snapshot
+        self._diff, self._agenda, self._relays_down = diff, agenda, relays_down
+        self._snapshot = agenda.floor_cache.snapshot
         self._ledger = ledger
 
     def __iter__(self) -> Iterator[str]:
@@ -79,12 +79,10 @@ class Refusals:
 
     def _events(self) -> Iterator[str]:
         """A server that left the count and went on drawing would be sold as part of a drop."""
-        diff, snapshot, schedule = self._diff, self._snapshot, self._schedule
+        diff, snapshot, agenda = self._diff, self._snapshot, self._agenda
         lit = ~snapshot.off & ~(snapshot.allocations.dead & ~snapshot.responsive)
-        limits = *schedule.limits, *(band.limit for band in schedule.standby.bands)
-        for title, scope in dict.fromkeys(
-            (x.title, x.scope) for x in limits if schedule.is_near(x)
-        ):
+        limits = *agenda.limits, *(band.limit for band in agenda.standby.bands)
+        for title, scope in dict.fromkeys((x.title, x.scope) for x in limits if agenda.is_near(x)):
             inside = snapshot.inventory.within(scope)
             if on := self._among(diff.removed, lit & inside):
                 yield (
@@ -96,9 +94,9 @@ class Refusals:
 
     def _parking(self) -> Iterator[str]:
         """A change begins a new term, which restarts the checkpoints that are under way."""
-        schedule = self._schedule
-        parking = (x.limit for x in schedule.needs if x.count and x.limit.due > schedule.now)
-        for name in dict.fromkeys(x.id for x in parking if schedule.is_near(x)):
+        agenda = self._agenda
+        parking = (x.limit for x in agenda.needs if x.count and x.limit.due > agenda.now)
+        for name in dict.fromkeys(x.id for x in parking if agenda.is_near(x)):
             yield f"jobs are being parked for event {name!r}, or soon: wait until its window opens"
 
     def _safe_caps(self) -> Iterator[str]:

@@ -108,7 +108,7 @@ class Outlooks:
         limits = leader.commitments.parts(event)
         if not limits or limits[0].due <= now:
             return self.nothing("the deadline has passed")
-        admission = Admission(leader.schedules.for_offer(view), limits[0])
+        admission = Admission(leader.agendas.for_offer(view), limits[0])
         drop_w, limited_by = admission.offer()
         slack_w = float(admission.slack_w) if drop_w else 0.0
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)

@@ -1,15 +1,15 @@
-"""Making the schedule from all that has been promised or let in, whether logged yet or not."""
+"""Making the agenda from all that has been promised or let in, whether logged yet or not."""
 
 from dataclasses import dataclass, replace
 
 from wattlease.control.arrays import Mask
 from wattlease.control.copies.manager import CopyManager
+from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import Rates
-from wattlease.control.power.schedule import Schedule
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
@@ -18,48 +18,44 @@ USABLE_BANDWIDTH = 0.7
 
 
 @dataclass(eq=False)
-class ScheduleSource:
+class AgendaSource:
     commitments: Commitments
     arrivals: Arrivals
     copy_manager: CopyManager
     governor: Governor
     ramp: RampDesk
     _floor_cache: tuple[int, FloorCache] | None = None
-    _schedule: tuple[int, Schedule] | None = None
+    _agenda: tuple[int, Agenda] | None = None
 
-    def current(self, snapshot: SiteSnapshot) -> Schedule:
+    def current(self, snapshot: SiteSnapshot) -> Agenda:
         floor_cache, commitments = self._floors(snapshot), self.commitments
-        version, schedule = self._schedule or (-1, None)
-        if (
-            not schedule
-            or schedule.floor_cache is not floor_cache
-            or version != commitments.version
-        ):
+        version, agenda = self._agenda or (-1, None)
+        if not agenda or agenda.floor_cache is not floor_cache or version != commitments.version:
             acting = frozenset(commitments.acting)
-            schedule = Schedule(
+            agenda = Agenda(
                 floor_cache,
                 commitments.limits,
                 acting,
                 _storage_busy_s(snapshot),
                 commitments.standby,
             )
-            self._schedule = commitments.version, schedule
-        return schedule
+            self._agenda = commitments.version, agenda
+        return agenda
 
-    def for_offer(self, snapshot: SiteSnapshot) -> Schedule:
+    def for_offer(self, snapshot: SiteSnapshot) -> Agenda:
         """An offer must outlast the starts, boots and failed checks of caps that are imminent."""
-        schedule, waking = self.current(snapshot), snapshot.allocations.waking
+        agenda, waking = self.current(snapshot), snapshot.allocations.waking
         on_trial = _on_trial(snapshot)
         if not (self.arrivals.announced or waking.any() or on_trial.any()):
-            return schedule
+            return agenda
         lit = replace(
             snapshot,
             draws=replace(snapshot.draws, capless=snapshot.draws.capless | on_trial),
             stays_off=snapshot.stays_off & ~waking,
             switchable=snapshot.switchable & ~waking,
         )
-        floor_cache = schedule.floor_cache.beside(self.arrivals.announced)
-        return schedule.under(replace(floor_cache, snapshot=lit))
+        floor_cache = agenda.floor_cache.beside(self.arrivals.announced)
+        return agenda.under(replace(floor_cache, snapshot=lit))
 
     def _floors(self, snapshot: SiteSnapshot) -> FloorCache:
         arrivals = self.arrivals

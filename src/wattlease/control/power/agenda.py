@@ -1,4 +1,4 @@
-"""The one schedule that meets every commitment: when each begins, what it parks, and when.
+"""The one agenda that meets every commitment: when each begins, what it parks, and when.
 
 Admission, offers, job starts, the at-risk alarm and parking itself all read it. It is made afresh
 from the present state, so a new leader arrives at the same one.
@@ -46,7 +46,7 @@ class Asked(NamedTuple):
     """Whether it may take the pausing of jobs that could be parked."""
 
 
-class Schedule:
+class Agenda:
     def __init__(
         self,
         floor_cache: FloorCache,
@@ -71,17 +71,17 @@ class Schedule:
         self._paused: dict[int, list[Interval]] = {}
         """By scope: when commitments may keep its jobs paused, so that they cannot checkpoint."""
 
-    def under(self, floor_cache: FloorCache, restoring_gb: float = 0.0) -> "Schedule":
+    def under(self, floor_cache: FloorCache, restoring_gb: float = 0.0) -> "Agenda":
         busy_s = self._busy_s + restoring_gb / self._site.storage_gb_per_s
-        return Schedule(floor_cache, self.limits, self._acting, busy_s, self.standby)
+        return Agenda(floor_cache, self.limits, self._acting, busy_s, self.standby)
 
-    def of(self, limits: Iterable[Limit]) -> "Schedule":
-        return Schedule(self.floor_cache, limits, self._acting, self._busy_s, self.standby)
+    def of(self, limits: Iterable[Limit]) -> "Agenda":
+        return Agenda(self.floor_cache, limits, self._acting, self._busy_s, self.standby)
 
-    def standing(self, standby: Standby) -> "Schedule":
-        return Schedule(self.floor_cache, self.limits, self._acting, self._busy_s, standby)
+    def standing(self, standby: Standby) -> "Agenda":
+        return Agenda(self.floor_cache, self.limits, self._acting, self._busy_s, standby)
 
-    def claiming(self, claim: Claim) -> "Schedule":
+    def claiming(self, claim: Claim) -> "Agenda":
         if isinstance(claim, Band):
             return self.standing(self.standby._replace(bands=(*self.standby.bands, claim)))
         return self.standing(self.standby._replace(claims=(*self.standby.claims, claim)))
@@ -104,13 +104,13 @@ class Schedule:
         """One for each standing limit: by how much its floor is within reach."""
         return [band.room(self.floor_cache) for band in self.standby.bands]
 
-    def delayed_by(self, limit: Limit) -> "Schedule":
+    def delayed_by(self, limit: Limit) -> "Agenda":
         """As if one more event held jobs back, so that their time limits ended them later."""
         delayed = self.of(self.limits)
         delayed._delay = limit
         return delayed
 
-    def asking(self, asked: Asked) -> "Schedule":
+    def asking(self, asked: Asked) -> "Agenda":
         proposed = self.of([*self.limits, asked.limit])
         proposed._asked = asked
         return proposed
