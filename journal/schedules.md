@@ -32,9 +32,9 @@ On real processes with 12,000 servers, a client sent a light read every 60 ms me
 | --- | --- | --- |
 | 48, accepted, twice | 0.72, 0.73 s | 39, 36 ms |
 | 48, refused; its offers were then accepted together | 0.68 s | 21 ms |
-| 400, accepted | 5.4 s | 417 ms, which I have not explained |
+| 400, accepted | 5.4 s | 417 ms |
 
-No lease lapsed, and the leader stayed.
+No lease lapsed, the leader stayed, and it logged no slow step. So the 417 ms was spent elsewhere, and I have not found where.
 
 ## The file
 

@@ -74,3 +74,11 @@ def test_it_leaves_the_load_that_a_reserve_has_been_promised():
     live.ask(api.CallReserve("r", "call"))
     live.wait(25)
     assert live.ask(api.GetReserve("r")).firings[0].verdict == "kept"
+
+
+def test_a_preview_gives_the_promise_and_the_cost_of_all_that_would_be_given():
+    live = LiveSite()
+    request = api.EventRequest("order", 1, 40, None, 0.001, live.world.calendar(-3), mandatory=True)
+    preview = live.ask(api.PreviewEvent(request))
+    assert (preview.accepted, preview.feasible_mw, preview.ordered_mw) == (True, 0, 0.001)
+    assert preview.work_lost > 0.7
