@@ -1,9 +1,10 @@
 """From a request to its acceptance at 12,000 servers, under 500 status reads a second.
 
-python bench/acceptance.py [--events 100] [--runs 1]
+python bench/acceptance.py [--events 100] [--runs 1] [--whole-offer]
 
 Each event asks for 6 MW from a site that is back at full power, in turn within 1 s and 10 s. So
 each is shed, confirmed by the agents and committed before its answer. It is then cancelled.
+With `--whole-offer` the site is that of `rated`, and each event takes all that is firm in 1 s.
 """
 
 import time
@@ -17,15 +18,17 @@ DEADLINES_S = 1, 10
 BACK_SHARE = 0.97
 
 
-def measure(table, box, events):
-    times_s = {deadline_s: [] for deadline_s in DEADLINES_S}
+def measure(table, box, events, whole_offer):
+    deadlines_s = DEADLINES_S[:1] if whole_offer else DEADLINES_S
+    times_s = {deadline_s: [] for deadline_s in deadlines_s}
     term = box.client.status().term
     with live.reading(box, table) as reads:
         box.client.warm()
         for number in range(1, events + 1):
             live.until_whole(box, BACK_SHARE)
-            deadline_s, began = DEADLINES_S[number % len(DEADLINES_S)], time.perf_counter()
-            event = live.ask(box, number, DROP_MW, deadline_s)
+            drop_mw = box.client.offer().firm[0].firm_mw if whole_offer else DROP_MW
+            deadline_s, began = deadlines_s[number % len(deadlines_s)], time.perf_counter()
+            event = live.ask(box, number, drop_mw, deadline_s)
             times_s[deadline_s].append(time.perf_counter() - began)
             table.require(event.result == "accepted", f"{event.id} was refused: {event.reason}")
             if event.result == "accepted":
@@ -45,11 +48,12 @@ def measure(table, box, events):
 def main():
     parser = shared.options(__doc__)
     parser.add_argument("--events", type=shared.positive, default=100)
+    parser.add_argument("--whole-offer", action="store_true")
     given = parser.parse_args()
-    table = shared.Table(given)
+    table, like = shared.Table(given), "rated" if given.whole_offer else "calm"
     for seed in shared.seeds(given):
-        with live.open_site("acceptance", seed, given.out) as box:
-            measure(table, box, max(given.events, len(DEADLINES_S)))
+        with live.open_site("acceptance", seed, given.out, like) as box:
+            measure(table, box, max(given.events, len(DEADLINES_S)), given.whole_offer)
     table.finish()
 
 

@@ -20,8 +20,8 @@ RAMP_FACTOR = 100
 PATIENCE_S = 60
 
 
-def open_site(name, seed, out):
-    scenario = shared.scenario_named("calm", name=name, seed=seed)
+def open_site(name, seed, out, like="calm"):
+    scenario = shared.scenario_named(like, name=name, seed=seed, events=(), faults=())
     site = replace(scenario.site, ramp_mw_per_s=scenario.site.ramp_mw_per_s * RAMP_FACTOR)
     return Sandbox(replace(scenario, site=site), shared.folder_of(scenario, out))
 
