@@ -11,7 +11,7 @@ from wattlease.control.plan.shedding import Shed
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 
-def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) -> None:
+def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan | None, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
     draws, units = snapshot.draws, snapshot.units
     allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
@@ -19,8 +19,8 @@ def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan, planner: Planner) 
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
         return
     pulses = draws.pulses(units, snapshot.top_cap_w, shed.run & snapshot.controlled)
-    cost = np.exp(planner.pause_price) * np.where(plan.paused, SETTLED, 1)
-    cost[plan.price == 0] = NEVER
+    cost = np.exp(planner.pause_price) * (np.where(plan.paused, SETTLED, 1) if plan else 1)
+    cost[plan.price == 0 if plan else ~planner.limited] = NEVER
     added = flips(pulses, np.zeros(units.count, bool), ripple_w, cost, allowed_w)
     shed.run &= ~(more := units.servers(added))
     np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)
