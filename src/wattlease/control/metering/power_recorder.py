@@ -80,7 +80,7 @@ class PowerRecorder:
         self.work_share = self.history.work_share
         self._untraced = False
 
-    def sample(self, snapshot: SiteSnapshot, overcount_j: Floats, for_answer: bool) -> bool:
+    def sample(self, snapshot: SiteSnapshot, overcount_j: Floats) -> bool:
         """True if a second is complete. Earlier samples had `overcount_j` too much in each hall."""
         history = self.history
         self.loads.advance(snapshot, history.held)
@@ -90,7 +90,7 @@ class PowerRecorder:
         whole = history.close_second(snapshot.calendar_s)
         # A recovery is timed to a part of a second, and a site meter is checked against each round.
         closely = self.holds.recovering or self.inventory.site_metered
-        if self._cadence.takes(snapshot, for_answer or closely, bool(history.is_free.any())):
+        if self._cadence.takes(snapshot, closely, bool(history.is_free.any())):
             self._add_sample(snapshot)
         self._untraced |= whole
         return whole
