@@ -121,3 +121,20 @@ def test_the_simulator_catches_a_sum_that_confirms_under_the_bound():
     live = LiveSite(8, parts=replace(PRODUCTION, replica=HopefulReplica))
     with pytest.raises(ViolationError, match="confirmed by a sum"):
         live.take_offer("e", 1)
+
+
+def test_answers_that_come_after_their_servers_count_as_silent_cause_no_flood_of_looks():
+    live = LiveSite(60)
+    offer_mw = live.event("?", 2, drop_mw=99).feasible_mw
+    relays = frozenset(relay.name for relay in live.cluster.relays)
+    live.cluster.network.conditions += [
+        NetworkConditions(node=x.name, receivers=relays, held_until=live.world.now + 0.6 + n / 100)
+        for n, x in enumerate(live.cluster.servers)
+    ]
+    live.send(api.SubmitEvent(api.EventRequest("e", 2, 5, drop_mw=offer_mw)))
+    looks, events = set(), live.leader.ledger.state.events
+    while "e" not in events:
+        live.wait(0.001)
+        looks.add(live.leader.latest.now)
+    assert events["e"].confirmed
+    assert len(looks) <= (max(looks) - min(looks)) / ROUND_S + 3

@@ -43,6 +43,7 @@ class RunningSum:
         """The view that the orders lead to."""
         self._inside = np.broadcast_to(view.inventory.within(scope), view.inventory.count)
         self._before, self._after = _terms(view, at), _terms(self.obeyed, at)
+        self._before[_LEVEL] += _gaps_w(self.obeyed, self._owing & view.silent)
         self._terms = self._before * self._inside
         self._totals = self._terms.sum(axis=1, dtype=float)
         self._offset_w = max(view.offset_w(scope), self.obeyed.offset_w(scope))
@@ -101,7 +102,7 @@ class RunningSum:
         """Nothing has happened there but, perhaps, a lower cap or a pause."""
         view, table = self._view, self.last.table
         then = view.envelope.server_table
-        usual: Mask = view.responsive[servers] & (table.spared_at[servers] < report["heard"])
+        usual: Mask = self.last.may_answer[servers] & (table.spared_at[servers] < report["heard"])
         usual &= table.rise_cap_w[servers] == 0
         for name in ("session", "lapses", "term", "token"):
             usual &= report[name] == then.readings[name][servers]
@@ -109,6 +110,7 @@ class RunningSum:
         held = (report["phase"] == Phase.HELD.value) & (phase == Phase.RUNNING.value)
         usual &= (report["phase"] == phase) | held
         usual &= report["flags"] & ~then.readings["flags"][servers] & TROUBLE == 0
+        usual &= view.responsive[servers] | (report["draw_w"] <= then.readings["cap_w"][servers])
         # Only the meter bounds a server that runs no job of the ledger's.
         quiet_w = np.maximum(view.top_w[servers], view.inventory.idle_w[servers] * (1 + WARM_SHARE))
         usual &= view.current[servers] | (report["draw_w"] <= quiet_w)
@@ -133,6 +135,14 @@ def _terms(view: SiteSnapshot, at: LeaseTime) -> Floats:
     terms = ACKNOWLEDGED.terms(view, at)
     rows = terms.level_w, terms.risk.beyond_w.values, terms.risk.variance.values, terms.level_w
     return np.array(rows, np.float32)
+
+
+def _gaps_w(obeyed: SiteSnapshot, silent: Mask) -> Floats | float:
+    """The ripple of `obeyed` counts on these servers' slices. Until they answer, they owe that."""
+    draws, cap_w = obeyed.draws, obeyed.inventory.peak_w
+    if not (silent := silent & draws.sliced & ~obeyed.run).any():
+        return 0.0
+    return (draws.stopped_w(cap_w) - draws.trough_w(cap_w)) * silent
 
 
 def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stopped: bool) -> Mask:

@@ -21,8 +21,10 @@ LULL_S = 0.01
 """Answers have paused once none has come for this long."""
 LEAST_HORIZON_S = 0.05
 """Every sum counts the orders that are obeyed within this long of its view."""
-LAST_LOOKS_S = 0.1
-"""This close to a deadline, a look does not wait for a pause."""
+REST_SHARE = 0.5
+"""After a look that confirmed nothing, the next waits for this share of a round."""
+LAST_LOOKS_S = 0.04
+"""This close to a deadline, a look waits for nothing."""
 
 
 class _Awaited(NamedTuple):
@@ -81,7 +83,9 @@ class Confirmer:
                 self.confirmed_by[1].append(total)
                 self._events.confirm(limit, now)
             elif total.hoped_w <= most_w and self._lowered_at > self._looked_at:
-                worth_a_look |= now >= min(self._lowered_at + LULL_S, limit.due - LAST_LOOKS_S)
+                rested_at = self._looked_at + REST_SHARE * self._round_s
+                look_at = max(self._lowered_at + LULL_S, rested_at)
+                worth_a_look |= now >= min(look_at, limit.due - LAST_LOOKS_S)
         return worth_a_look
 
     def _begin(self, last: LastLook, limit: Limit) -> _Awaited:

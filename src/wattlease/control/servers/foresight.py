@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from wattlease.control.arrays import Mask
-from wattlease.control.frozen import alias, freeze, thawed
+from wattlease.control.arrays import NEVER, Mask
+from wattlease.control.frozen import alias, derived, freeze, thawed
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
 from wattlease.control.servers.grants import Grants
@@ -31,20 +31,32 @@ class LastLook:
         self._allocations, self.table, self._grants = live
 
     def is_outdated(self, now: LeaseTime) -> bool:
-        """Whether the view has changed by anything but reports: by the ledger, or by silence."""
+        """Whether a server's bound may have risen with no report: by the ledger, or by silence."""
         view, table, timing = self.view, self.table, self.view.inventory.site.timing
         if not self._known.allocations or self._known.allocations[0] != self._allocations.stamp:
             return True
-        late = view.responsive & (table.owed_since <= now - LATE_ANSWER * timing.reach_s)
-        unheard = view.responsive & (table.readings["heard"] <= now - timing.silent_s)
-        renewed = view.silent & (self._grants.quiet_since(now) > self._sightings.quiet_since)
-        return bool((unheard | renewed).any() or not table.acknowledged(np.flatnonzero(late)).all())
+        heard = table.readings["heard"]
+        silent = table.owed_since <= now - LATE_ANSWER * timing.reach_s
+        silent |= heard <= now - timing.silent_s
+        # Any other server that falls silent keeps its bound.
+        unaccounted = ((table.readings["token"] != 0) & ~view.has_job) | view.allocations.dead
+        if (silent & view.responsive & unaccounted).any():
+            return True
+        renewed = self._grants.quiet_since(now) > np.maximum(self._sightings.quiet_since, heard)
+        return bool((renewed & view.silent).any())
+
+    @derived
+    def may_answer(self) -> Mask:
+        """The responsive servers, and those that count as silent only because they are late."""
+        view = self.view
+        lately = view.envelope.standing.heard > view.now - view.inventory.site.timing.silent_s
+        return view.responsive | (view.silent & lately & view.current)
 
     def owing(self) -> Mask:
-        """The servers that have been told to go lower than the view has them."""
+        """Those of them that have been told to go lower than the view has them."""
         view, table, standing = self.view, self.table, self.view.envelope.standing
         stops = standing.running & ~standing.pausing & ~table.run & view.allocations.pausable
-        return ((table.cap_w < standing.cap_w) | stops) & view.responsive & (table.rise_cap_w == 0)
+        return ((table.cap_w < standing.cap_w) | stops) & self.may_answer & (table.rise_cap_w == 0)
 
     def once_obeyed(self, servers: Mask, at: LeaseTime) -> SiteSnapshot:
         """The view, had these servers reported at that time that they have obeyed their orders."""
@@ -56,6 +68,9 @@ class LastLook:
         flags[stops & (view.allocations.pause_s > 0)] |= leases.PAUSING
         np.minimum(readings["cap_w"], table.cap_w, out=readings["cap_w"], where=servers)
         readings["heard"][servers], readings["stopped_s"][stops] = at, -1
+        # A look takes a silent server's low reading for a cap that has bitten already.
+        np.copyto(readings["draw_w"], view.envelope.standing.cap_w, where=servers & view.silent)
+        table.owed_since = np.where(servers, NEVER, table.owed_since)
         table.obeyed_at = freeze(readings)["heard"]
         return self.retaken(table, view.now)
 
