@@ -128,7 +128,7 @@ def test_answers_that_come_after_their_servers_count_as_silent_cause_no_flood_of
     offer_mw = live.event("?", 2, drop_mw=99).feasible_mw
     relays = frozenset(relay.name for relay in live.cluster.relays)
     live.cluster.network.conditions += [
-        NetworkConditions(node=x.name, receivers=relays, held_until=live.world.now + 0.6 + n / 100)
+        NetworkConditions(node=x.name, receivers=relays, held_until=live.world.now + 0.6 + n / 200)
         for n, x in enumerate(live.cluster.servers)
     ]
     live.send(api.SubmitEvent(api.EventRequest("e", 2, 5, drop_mw=offer_mw)))
