@@ -86,6 +86,10 @@ class RequestRouter:
     def wake_at(self) -> LeaseTime:
         return min(self._sweep_at if self._waiting else NEVER, self._answers.wake_at)
 
+    def holds(self, kind: type[Request]) -> bool:
+        """Whether a request of this kind is waiting here."""
+        return any(isinstance(each.request, kind) for each in self._waiting.values())
+
     def tick(self, now: LeaseTime) -> None:
         self._answers.tick(now)
         if self._waiting and now >= self._sweep_at:

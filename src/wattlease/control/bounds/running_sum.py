@@ -104,8 +104,9 @@ class RunningSum:
         then = view.envelope.server_table
         usual: Mask = self.last.may_answer[servers] & (table.spared_at[servers] < report["heard"])
         usual &= table.rise_cap_w[servers] == 0
-        for name in ("session", "lapses", "term", "token"):
+        for name in ("session", "lapses", "token"):
             usual &= report[name] == then.readings[name][servers]
+        usual &= (report["term"] == then.readings["term"][servers]) | (report["term"] == table.term)
         phase = then.readings["phase"][servers]
         held = (report["phase"] == Phase.HELD.value) & (phase == Phase.RUNNING.value)
         usual &= (report["phase"] == phase) | held

@@ -1,9 +1,19 @@
-"""When a new leader has heard from enough servers to begin."""
+"""When a new leader has heard from enough servers to begin.
+
+It usually calls the roll first: every server is asked to answer the new term at once. An event that
+is already waiting would then need a second trip to the servers, for its orders. So on a site that
+nothing holds down, the leader judges it from the readings that the relays have, and calls the roll
+afterwards. Until a server answers, it counts as running with no cap, so no promise rests on those
+readings' being current.
+"""
 
 import numpy as np
 
+from wattlease.control.arrays import NEVER, Mask
 from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.state import ServerTable
+from wattlease.model import leases
 from wattlease.model.site import SILENT_SHARE
 from wattlease.model.timing import LeaseTime
 
@@ -11,20 +21,48 @@ ROLL_CALL_S = 1.0
 """Every server that can answer a new leader has done so by then."""
 LULL_S = 0.2
 """Once most have answered, a pause of this length means that the rest are cut off."""
+PUT_OFF_S = 0.2
+"""The longest that a roll call waits for an event's answer."""
+ENOUGH = 0.99 - SILENT_SHARE
 
 
 class Attendance:
-    def __init__(self, allocations: Allocations, server_table: ServerTable) -> None:
-        self._allocations, self._table = allocations, server_table
+    def __init__(self, allocations: Allocations, server_table: ServerTable, grants: Grants) -> None:
+        self._allocations, self._table, self._grants = allocations, server_table, grants
         self._answered, self._answered_at = 0, server_table.since
         self.settled_at = server_table.since + ROLL_CALL_S
         """From then on, a server that has not answered is silent."""
+        self._call_by = NEVER
+
+    def put_off(self, now: LeaseTime) -> None:
+        """Let an event go before the roll call, unless some relay has been told to begin it."""
+        table = self._table
+        if not (table.goes_by_relays or any(link.boot for link in self._grants.links)):
+            table.goes_by_relays, table.owed_since[:] = True, NEVER
+            self._call_by = now + PUT_OFF_S
+
+    def resume(self, now: LeaseTime, answered: bool) -> None:
+        """Call a roll that was put off, once its event is `answered` or it can wait no longer."""
+        if self._call_by < NEVER and (answered or now >= self._call_by):
+            self._call_by, self.settled_at = NEVER, now + ROLL_CALL_S
+            self._table.call_roll(now)
 
     def is_enough(self, now: LeaseTime) -> bool:
         """Whether requests can be judged."""
-        answered = int(np.count_nonzero(self._table.readings["term"] == self._table.term))
-        if answered > self._answered:
+        readings = self._table.readings
+        if self._call_by < NEVER:
+            lately = readings["heard"] > now - self._allocations.inventory.site.timing.silent_s
+            enough = self._share(lately & (readings["flags"] & leases.LEASED != 0)) >= ENOUGH
+            if not enough and all(link.boot for link in self._grants.links):
+                self._call_by = now  # The relays have told all that they know.
+            return enough
+        in_term = readings["term"] == self._table.term
+        if (answered := int(np.count_nonzero(in_term))) > self._answered:
             self._answered, self._answered_at = answered, now
-        share = answered / max(int(np.count_nonzero(~self._allocations.asleep)), 1)
+        share = self._share(in_term)
         lull = now - self._answered_at > LULL_S and share > 0.5
-        return share >= 0.99 - SILENT_SHARE or lull or now > self.settled_at + ROLL_CALL_S
+        return share >= ENOUGH or lull or now > self.settled_at + ROLL_CALL_S
+
+    def _share(self, servers: Mask) -> float:
+        awake = int(np.count_nonzero(~self._allocations.asleep))
+        return int(np.count_nonzero(servers)) / max(awake, 1)

@@ -110,7 +110,7 @@ class Envelope:
         """It reads or writes a checkpoint, or may have been told to."""
         standing, phase = self.standing, self.standing.phase
         unstarted = (phase == Phase.EMPTY.value) & standing.has_job & ~standing.running
-        told = unstarted | standing.doubted
+        told = unstarted | (standing.doubted & ~standing.responsive)
         return (
             told | (phase == Phase.FETCHING.value) | (phase == Phase.SAVING.value)
         ) & ~standing.off

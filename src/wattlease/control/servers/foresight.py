@@ -40,6 +40,7 @@ class LastLook:
         silent |= heard <= now - timing.silent_s
         # Any other server that falls silent keeps its bound.
         unaccounted = ((table.readings["token"] != 0) & ~view.has_job) | view.allocations.dead
+        unaccounted |= table.readings["term"] != table.term
         if (silent & view.responsive & unaccounted).any():
             return True
         renewed = self._grants.quiet_since(now) > np.maximum(self._sightings.quiet_since, heard)
@@ -68,6 +69,7 @@ class LastLook:
         flags[stops & (view.allocations.pause_s > 0)] |= leases.PAUSING
         np.minimum(readings["cap_w"], table.cap_w, out=readings["cap_w"], where=servers)
         readings["heard"][servers], readings["stopped_s"][stops] = at, -1
+        readings["term"][servers] = table.term
         # A look takes a silent server's low reading for a cap that has bitten already.
         np.copyto(readings["draw_w"], view.envelope.standing.cap_w, where=servers & view.silent)
         table.owed_since = np.where(servers, NEVER, table.owed_since)

@@ -81,7 +81,8 @@ class Muster:
         heard, flags, phase = readings["heard"], readings["flags"], readings["phase"]
         in_term, known = readings["term"] == server_table.term, heard > LONG_AGO
         off = found_off(server_table, allocations)
-        responsive = in_term & ~off & (heard > now - timing.silent_s)
+        responsive = ~off & (heard > now - timing.silent_s)
+        responsive &= in_term | server_table.goes_by_relays
         responsive &= server_table.owed_since > now - LATE_ANSWER * timing.reach_s
         has_job = allocations.head >= 0
         current = has_job & (readings["token"] == allocations.token)

@@ -23,6 +23,8 @@ class ServerTable:
         """The one in use, which every grant names."""
         self.history = history
         """The name of the log's history, in which `term` counts."""
+        self.goes_by_relays = False
+        """A server that relays have lately heard takes orders, though it has yet to answer us."""
         count = inventory.count
         self.readings = ServerReadings(count)
         self.via = inventory.first_relay.copy()
@@ -87,10 +89,11 @@ class ServerTable:
         table.switches, table.shifts = shared(self.switches), shared(self.shifts)
         return freeze(thawed(table))
 
-    def newly_acknowledged(self) -> Ints:
-        """The servers that have answered an urgent order since the last look."""
-        owing = np.flatnonzero(self.owed_since < NEVER)
-        return owing[self.acknowledged(owing)]
+    def call_roll(self, now: LeaseTime) -> None:
+        """Ask for an answer from each server that has neither given nor been asked for one."""
+        unasked = (self.readings["term"] != self.term) & (self.owed_since == NEVER)
+        self.table_number += 1
+        self.owed_since[unasked], self.changed[unasked] = now, True
 
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
