@@ -50,7 +50,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
   `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`,
-  `Decisions`, `Outbox`   caches and plumbing
+  `Decisions`, `Outbox`, `HeadStart`   caches and plumbing
 """
 
 from collections.abc import Callable
