@@ -33,6 +33,9 @@ class Attendance:
         self.settled_at = server_table.since + ROLL_CALL_S
         """From then on, a server that has not answered is silent."""
         self._call_by = NEVER
+        """While the roll is put off: when it must be called."""
+        self._at_rest = False
+        """The relays' readings were enough to judge by."""
 
     def put_off(self, now: LeaseTime) -> None:
         """Let an event go before the roll call, unless some relay has been told to begin it."""
@@ -45,23 +48,32 @@ class Attendance:
         """Call a roll that was put off, once its event is `answered` or it can wait no longer."""
         if self._call_by < NEVER and (answered or now >= self._call_by):
             self._call_by, self.settled_at = NEVER, now + ROLL_CALL_S
+            self._table.goes_by_relays = self._at_rest
             self._table.call_roll(now)
+            self._grants.flush(now)
 
     def is_enough(self, now: LeaseTime) -> bool:
         """Whether requests can be judged."""
-        readings = self._table.readings
         if self._call_by < NEVER:
-            lately = readings["heard"] > now - self._allocations.inventory.site.timing.silent_s
-            enough = self._share(lately & (readings["flags"] & leases.LEASED != 0)) >= ENOUGH
-            if not enough and all(link.boot for link in self._grants.links):
+            self._at_rest = self._share(self._unheld(now)) >= ENOUGH
+            if not self._at_rest and all(link.boot for link in self._grants.links):
                 self._call_by = now  # The relays have told all that they know.
-            return enough
-        in_term = readings["term"] == self._table.term
+                self.resume(now, answered=False)
+            return self._at_rest
+        in_term = self._table.readings["term"] == self._table.term
         if (answered := int(np.count_nonzero(in_term))) > self._answered:
             self._answered, self._answered_at = answered, now
         share = self._share(in_term)
         lull = now - self._answered_at > LULL_S and share > 0.5
         return share >= ENOUGH or lull or now > self.settled_at + ROLL_CALL_S
+
+    def _unheld(self, now: LeaseTime) -> Mask:
+        """The servers that were lately leased, with no job that a raise could still add to."""
+        readings, inventory = self._table.readings, self._allocations.inventory
+        leased = readings["flags"] & leases.LEASED != 0
+        leased &= readings["heard"] > now - inventory.site.timing.silent_s
+        free = (readings["flags"] & leases.RUN != 0) & (readings["cap_w"] >= inventory.peak_w)
+        return np.logical_and(leased, free | (self._allocations.number == 0))
 
     def _share(self, servers: Mask) -> float:
         awake = int(np.count_nonzero(~self._allocations.asleep))
