@@ -29,7 +29,7 @@ def test_an_event_is_kept_with_every_plan_made_in_another_process():
         live = LiveSite(parts=Parts(replica=Remote))
         before_mw = live.power_mw()
         made.clear()
-        live.assert_kept(live.take_offer("e", 2, hold_s=10))
+        live.assert_kept(live.take_offer("e", 3, hold_s=10))
         live.wait(10)
     assert sum(made) >= 15
     assert live.power_mw() == pytest.approx(before_mw, rel=0.02)
