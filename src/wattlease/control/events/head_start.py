@@ -93,7 +93,7 @@ class HeadStart:
         return kept if fresh and self._is_at_rest(now) else None
 
     def _grounds(self) -> tuple[object, ...]:
-        versions = self.events.commitments.version, self.events.schedules.arrivals.version
+        versions = self.events.commitments.version, self.events.agendas.arrivals.version
         return *versions, self.allocations.stamp.layout
 
     def _is_at_rest(self, now: LeaseTime) -> bool:
