@@ -23,6 +23,8 @@ from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioStandingLimit
 DEADLINES_S = (2, 3, 4, 4, 6, 10, 20)
 FLOOR_SHARES = (0.55, 0.7, 0.8, 0.8, 0.9, 0.9)
 """Of the site's load. Many drawn sites refuse the lowest, and most accept the highest."""
+MOST_OVERHEAD = 0.1
+"""Of the servers' load, under which a scenario's floor must stay. Only a site meter sees it."""
 HIGHEST_SHARE = 1.1
 """Some limits are over the load, and so let the site go."""
 
@@ -34,7 +36,7 @@ def draw_standing_limits(seed: int) -> SimPlan:
     plan = calm_site(seed, rng, wild)
     load_mw, meter = busy_mw(plan.scenario), None
     if (own_rng := Random(f"{seed} standing limit's meter")).random() < 0.2:
-        meter = SiteMeterPlan(overhead_mw=load_mw * own_rng.uniform(0, 0.3))
+        meter = SiteMeterPlan(overhead_mw=load_mw * own_rng.uniform(0, MOST_OVERHEAD))
         load_mw += meter.overhead_mw
     deadline_s = rng.choice(DEADLINES_S)
     # The fall to the floor, as an event, so that faults can be timed as they are for one.
