@@ -3,8 +3,8 @@
 python bench/large_site.py [--scenario gigawatt] [--scale 1]
 
 Arrays stand in for the relays, agents and stores, behind real links. The site starts cold. With the
-page open, it then keeps an event, recovers, has its site file changed, and has its controllers
-restarted one at a time. That takes about two minutes, and four cores.
+page open, it then keeps an event, loses its leader, recovers, has its site file changed, and has
+its controllers restarted one at a time. That takes about four minutes, and six cores.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import multiprocessing
 import os
 import tempfile
 from contextlib import asynccontextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 
 import shared
@@ -214,6 +214,7 @@ async def keep_event(campus):
         await asyncio.sleep(DEADLINE_S + HOLD_S - 1 - (clock.now() - began))
         kept = power_w.value <= (event.target_mw or 0) * 1e6 * (1 + TARGET_SLACK)
         table.require(kept, f"the event was refused or missed: {event.reason}")
+    await kill_leader(campus)
     async with campus.phase("recovery"):
         await campus.until(lambda _: power_w.value > BACK_SHARE * before_w)
     expired = campus.floor.expired_raises.value / max(campus.floor.raises.value, 1)
@@ -223,11 +224,22 @@ async def keep_event(campus):
 async def change_site(campus):
     changed = replace(campus.site, ramp_mw_per_s=campus.site.ramp_mw_per_s * 1.1)
     campus.site, request = await asyncio.to_thread(proposal, changed, await campus.client.site())
+    tomorrow = datetime.now(UTC) + timedelta(days=1)  # With a booking, there is more to judge.
+    await campus.client.submit_event(api.EventRequest("far", 600, 60, 0.1, start=tomorrow))
     async with campus.phase("a site change", elections=1):
         plan = await campus.client.apply_site(request)
         campus.table.require(plan.applied, f"the change was refused: {plan.refusals}")
         await campus.until(is_whole)
         await asyncio.sleep(3)
+
+
+async def kill_leader(campus):
+    leader = leader_of(await campus.client.status())
+    async with campus.phase("a failover", elections=1):
+        campus.processes[leader].kill()
+        await asyncio.sleep(3)
+        await asyncio.to_thread(campus.start, leader)
+        await campus.until(is_whole)
 
 
 async def restart_in_turn(campus):
