@@ -94,7 +94,21 @@ class Allocations(JobColumns):
     def job_changed(self, job: JobRecord) -> None:
         if self.draft and job.number not in self.draft._unread:
             self.draft.job_changed(job)
-        self.version += 1
+        before = self._shown_of(job)
+        self._follow(job)
+        # A large site has several checkpoints in each round, and a new view takes half a round.
+        self.version += before is None or before != self._shown_of(job)
+
+    def _shown_of(self, job: JobRecord) -> tuple[object, ...] | None:
+        """What views have of a running job, but for the times of its saves. Rounds renew those."""
+        if job.state != "running" or not (servers := self.servers_of.get(job.number)):
+            return None
+        head = servers[0]
+        columns = self.leaving, self.stopping, self.ends_s, self.tenants_revision
+        stop, saves = self._own_stop[:, head].tobytes(), self.checkpoint_due[head] < NEVER
+        return self.layout, stop, saves, *(column[head] for column in columns)
+
+    def _follow(self, job: JobRecord) -> None:
         waits = job.state in ("queued", "parked")
         for jobs, belongs in (
             (self.waiting, waits),

@@ -28,7 +28,7 @@ class JobColumns:
         self.layout = 0
         """Counts the changes to where jobs are, to their traits and to servers' service."""
         self.version = 0
-        """Counts every change that the ledger has brought."""
+        """Counts the changes that the ledger has brought, but for running jobs' saves."""
         count = inventory.count
         self.head = np.full(count, -1)
         self.number = np.zeros(count, int)
