@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, between, excess, select
+from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.draws import Draws
@@ -71,10 +71,17 @@ def wanted_raises(
     chosen = np.flatnonzero(worthwhile | ~snapshot.run[at])
     row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
     # A gang gains nothing until all its servers have risen, so they go together.
-    job_worth = np.zeros(snapshot.units.count)
+    job_worth = np.zeros(snapshot.units.count, worth.dtype)
     np.maximum.at(job_worth, row, worth)
-    order = chosen[np.lexsort((row[chosen], -job_worth[row[chosen]]))]
+    order = chosen[ranked(_turns(job_worth, row[chosen]))]
     return _with_waiting_ranks(raises[order], snapshot, parking)
+
+
+def _turns(job_worth: Floats, row: Ints) -> Ints:
+    """For each of these rows: its job's place among theirs, the worthiest first."""
+    jobs, turn = np.flatnonzero(np.bincount(row)), np.empty(len(job_worth), np.int32)
+    turn[jobs[np.argsort(-job_worth[jobs], kind="stable")]] = np.arange(len(jobs))
+    return turn[row]
 
 
 def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:

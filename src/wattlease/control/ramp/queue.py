@@ -9,7 +9,7 @@ from wattlease.control.arrays import Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims
-from wattlease.control.ramp.releases import Releases, allowed_ripple_w
+from wattlease.control.ramp.releases import Releases, allowed_ripple_w, first_of_run
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.ramp.swings import HeldSwings
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -49,7 +49,12 @@ def as_claims(
     swings: HeldSwings,
     ripple: SiteRipple,
 ) -> RiseClaims:
-    """Each begins as its agent takes the raise, which expires if that is too late."""
+    """Each begins as its agent takes the raise, which expires if that is too late.
+
+    The claims end with the first job that could not fit even in an empty book.
+    """
+    if priority != Priority.FILLS_GAP:
+        releases = releases.only(_within_reach(releases.raises, snapshot))
     raises = releases.raises
     at, inventory = raises.servers, snapshot.inventory
     timed = inventory.timed_alike[inventory.type[at]]
@@ -66,6 +71,13 @@ def as_claims(
         swings.after_each(raises),
         releases.growth_w(ripple.known_w),
     )
+
+
+def _within_reach(raises: Raises, snapshot: SiteSnapshot) -> Mask:
+    rise_w = raises.quick_w + raises.slow_w
+    before_w = np.maximum.accumulate(np.cumsum(rise_w, dtype=float) - rise_w)
+    job_begins = first_of_run(snapshot.units.row[raises.servers])
+    return before_w[job_begins] <= ramp_limit.largest_step_w(snapshot.inventory.site)
 
 
 def waits_for_slices_to_end(

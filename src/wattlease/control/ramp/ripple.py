@@ -9,6 +9,7 @@ from functools import cached_property
 from math import ceil, sqrt
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
@@ -152,7 +153,8 @@ class Troughs:
 
 def _ripple_of_w(snapshot: SiteSnapshot, few: Mask, cap_w: Floats) -> Floats:
     """The ripple of a few servers' slices, at a cost that does not grow with the site."""
-    at = np.flatnonzero(few)
+    if not len(at := np.flatnonzero(few)):
+        return np.zeros(SLOTS)
     gangs = Groups(first_of_run(snapshot.units.row[at]))
     return snapshot.draws[at].pulses(gangs, cap_w[at], few[at]).ripple_w()
 
@@ -196,11 +198,11 @@ def _steepest_w(before_w: Floats, after_w: Floats, snapshot: SiteSnapshot) -> Fl
     late_s = snapshot.inventory.site.timing.raise_s + snapshot.ratings.pause_settle_s
     landing = round(late_s / SLOT_S)
     tops_w = _ahead(after_w, np.arange(landing + SECOND + 1))
-    rises_w = [
-        top_w - _ahead(before_w, np.arange(end - SECOND, min(end, landing) + 1)).min(axis=1)
-        for end, top_w in enumerate(tops_w.T)
-    ]
-    steepest_w: Floats = np.max(rises_w, axis=0)
+    # Each second begins at its lowest point before the change has surely landed.
+    lows_w = np.full((landing + 2 * SECOND + 1, SLOTS), np.inf, before_w.dtype)
+    lows_w[:-SECOND] = _ahead(before_w, np.arange(-SECOND, landing + 1)).T
+    lowest_w = sliding_window_view(lows_w, SECOND + 1, axis=0).min(axis=2)
+    steepest_w: Floats = (tops_w.T - lowest_w).max(axis=0)
     return steepest_w
 
 

@@ -86,7 +86,9 @@ class Upgrades:
 
 
 def _groups(role: DaemonRole, names: Sequence[str], builds: Ints) -> Iterator[DaemonGroup]:
-    for code in np.unique(builds[builds != WITHDRAWN]).tolist():
+    # Neighbours mostly run one build, so only the first of each run of them is sorted.
+    codes = np.unique(np.append(builds[:1], builds[1:][builds[1:] != builds[:-1]]))
+    for code in codes[codes != WITHDRAWN].tolist():
         build, members = Build.unpack(code), np.flatnonzero(builds == code)
         named = [names[index] for index in members[:NAMED].tolist()]
         if code == SILENT:
