@@ -60,4 +60,9 @@ A batch was at most 1,000 jobs, and takes 11 to 19 s. And routine saves held hal
 | before | 135 | over 1,000 s, extrapolated |
 | saves end before a batch, and a batch may have one job for each 50 servers | 180 | 435 s |
 
-Gangs still take 240 s of that, because no batch begins until the last one's caps are back. To overlap batches, or to measure a gang at its lowest cap, would be the next step.
+The first run on real machines then stood still at 733 MW for minutes. Servers with stuck caps had sliced their own ranks before their first lease, which no array had done. Four jobs of 4,096 servers were small enough to have slices, and the last rank
+of each claims its whole gang's rise, 32 MW. Such a resume goes only alone, at one moment of the slices' period. At every other moment its wait was forgotten, so saves were let in and still held the room when the moment came.
+Arrays that start with those servers sliced showed the same: 731 MW from 30 s to 110 s. Now the wait stands, and the same start reaches 1,160 MW in 180 s. A job of over 64 servers also has no slices unless the leader could use them,
+and raises that end no slices may pass a gang that cannot yet be released, where only 16 jobs a round could. The last change was made from reading the code, and was not measured alone.
+
+Gangs still take 240 s of the measuring, because no batch begins until the last one's caps are back. To overlap batches, or to measure a gang at its lowest cap, would be the next step.

@@ -13,6 +13,7 @@ class Watch:
     def __init__(self, trough_w=None):
         self.now = 0.0
         self.swing = JobSwing(PERIOD_S + 1, trough_w or 4900.0, trough_w and 2500.0, self.now)
+        self.swing.began_capped = True
 
     def run(self, seconds, low_w, event_cap_w=PEAK_W, holds_at=1.0):
         for _ in range(round(seconds * 5)):
@@ -39,6 +40,20 @@ def test_a_trough_that_falls_is_followed_before_the_next_rise():
 
 def test_a_trough_that_rises_far_is_scouted_again():
     assert Watch(5000).run(LOST_S + 3 * PERIOD_S, low_w=9000) == pytest.approx(9000, abs=NOISE_W)
+
+
+def test_after_one_deep_dip_the_trough_is_back_within_a_few_periods():
+    watch = Watch(7400)
+    assert watch.run(PERIOD_S, low_w=3000) < 3100
+    assert watch.run(4 * PERIOD_S, low_w=7400) == pytest.approx(7400, abs=NOISE_W)
+
+
+def test_one_rise_is_no_swing():
+    swing = JobSwing(PERIOD_S + 1, 5000.0, None, 0.0)
+    for tick in range(200):
+        draw_w = min(max(3000.0 + 1400 * (tick - 33), 3000.0), TOP_W)
+        swing.note(GangReading(draw_w, draw_w, PEAK_W, NOISE_W, PEAK_W), ALLOWED_W, tick / 5)
+    assert swing.step_w == 0
 
 
 def test_an_events_cap_hides_the_trough_and_does_not_move_it():

@@ -89,6 +89,7 @@ def _unrestrained(snapshot: SiteSnapshot, at_work: Mask) -> Mask:
         return np.zeros_like(at_work)  # The last leader may only just have let any of them go.
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
     loose = (cap_w + 1 > snapshot.free_high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
+    loose[snapshot.smoothed.servers[~snapshot.smoothed.found]] = False  # It is being scouted.
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
 
 

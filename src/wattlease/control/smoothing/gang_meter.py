@@ -57,7 +57,9 @@ class GangMeter:
         obeys = controlled & ~snapshot.draws.capless[at]
         highest_w = np.maximum.reduceat(cap_w * obeys, starts)
         leading = obeys & (cap_w >= highest_w.repeat(self._sizes) - 1)
-        read = leading & snapshot.verified[at]
+        # A cap that the last leader ordered may still be moving, though its server seems settled.
+        settled_at = envelope.server_table.since + snapshot.ratings.cap_check_s
+        read = leading & snapshot.verified[at] & (envelope.standing.heard[at] > settled_at)
         counts, wanted = (np.add.reduceat(x, starts, dtype=np.intp) for x in (read, leading))
         draw_w = envelope.server_table.readings["draw_w"][at]
         mean_w = np.add.reduceat(draw_w * read, starts, dtype=float) / counts.clip(1)

@@ -8,6 +8,7 @@ that room, and the others follow once the scouts' meters have shown the way.
 All watts here are for one server.
 """
 
+from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -23,6 +24,10 @@ STOOD_S = 10.0
 """A slow swing need not be watched for its whole period, once its lowest reading is this old."""
 LONGEST_GAP = 0.25
 """Of the period. A longer gap between readings could hide a trough."""
+EDGE_S = 1.5
+"""One rise takes up to this long to show in every server's reading."""
+REPEATS_S = 120.0
+"""A rise is remembered for this much longer than two periods, in case it comes again."""
 MEMORY_S = 900.0
 """A step that was not declared is remembered for this long after the job was last seen to swing."""
 
@@ -49,6 +54,7 @@ class SwingStretch:
     top_w: float
     low_at: LeaseTime
     last_at: LeaseTime
+    rise_w: float = 0.0
 
     @classmethod
     def begun(cls, reading: GangReading, now: LeaseTime) -> "SwingStretch":
@@ -86,15 +92,13 @@ class JobSwing:
         """The largest rise that it has been seen to take by itself."""
         self.watched_since = self._swung_at = now
         self._stretch: SwingStretch | None = None
-        self._unseen_s = 0.0
+        self._rises: deque[tuple[LeaseTime, float]] = deque()
+        self._unseen_s, self._settled_w = 0.0, trough_w
 
     def note(self, reading: GangReading, allowed_w: float, now: LeaseTime) -> None:
         """Take in a reading. The job may swing by `allowed_w`."""
         stretch = self._extended(reading, now)
-        # Scouts may see only a fall. Any other job may be falling because it has ended.
-        top_w = stretch.top_w if self.began_capped and not self.found else reading.top_w
-        if (rise_w := top_w - stretch.low_w - reading.noise_w) > self.step_w / 2:
-            self.step_w, self._swung_at = max(self.step_w, rise_w), now
+        self._note_step(stretch, reading, now)
         too_wide = stretch.range_w > allowed_w + reading.noise_w
         # A draw that only sinks towards a new cap, as it does while fans slow down, is no swing.
         if too_wide and stretch.low_w < stretch.cap_w - allowed_w:
@@ -103,6 +107,25 @@ class JobSwing:
         if now >= stretch.since + self._period_s or (self.scouting and stood):
             self._conclude(stretch, reading, allowed_w, now)
             self._stretch = SwingStretch.begun(reading, now)
+
+    def _note_step(self, stretch: SwingStretch, reading: GangReading, now: LeaseTime) -> None:
+        """A rise is a swing only once it has come twice: a job also rises as it begins its work.
+
+        First scouts have no time for that, and may see only a fall.
+        """
+        rise_w = reading.top_w - stretch.low_w - reading.noise_w
+        while self._rises and self._rises[0][0] < now - REPEATS_S - 2 * self._period_s:
+            self._rises.popleft()
+        if rise_w > stretch.rise_w:
+            stretch.rise_w = rise_w
+            self._rises.append((now, rise_w))
+        step_w = min(
+            rise_w, max((w for at, w in self._rises if at < stretch.low_at - EDGE_S), default=0.0)
+        )
+        if self.began_capped and not self.found:
+            step_w = stretch.range_w - reading.noise_w
+        if step_w > self.step_w / 2:
+            self.step_w, self._swung_at = max(self.step_w, step_w), now
 
     def _extended(self, reading: GangReading, now: LeaseTime) -> SwingStretch:
         stretch = self._stretch
@@ -131,7 +154,8 @@ class JobSwing:
                 self.trough_w = max(self.trough_w, stretch.cap_w - stretch.range_w)
             in_sight = swung and self._is_clear(stretch, allowed_w)
             self._unseen_s = 0.0 if in_sight else self._unseen_s + now - stretch.since
-            self.scouting |= self._unseen_s > LOST_S
+            dipped = self.trough_w < self._settled_w - 2 * max(allowed_w, reading.noise_w)
+            self.scouting |= self._unseen_s > (0 if dipped else LOST_S)
 
     @staticmethod
     def _is_clear(stretch: SwingStretch, allowed_w: float) -> bool:
@@ -143,3 +167,4 @@ class JobSwing:
         if self.scouting or abs(trough_w - self.trough_w) > slight_w:
             self.trough_w = trough_w
         self.found, self.scouting, self._unseen_s = True, False, 0.0
+        self._settled_w = self.trough_w
