@@ -1,5 +1,6 @@
 """A gang's last paused rank claims the whole gang's rise, and must not be kept out for ever."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
@@ -10,15 +11,16 @@ from wattlease_lab.scenario.genesis import site_of
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 
+@pytest.mark.slow
 def test_no_save_may_begin_while_its_resume_waits_for_a_moment_of_the_slices():
-    gang = JobGroup("work", 1, nodes=12, weight=50, pause="default")
+    gang = JobGroup("work", 1, nodes=14, weight=50, pause="default")
     jobs = gang, JobGroup("work", 2, pause="default")
-    live = LiveSite(14, jobs=jobs, physics=PhysicsSettings(cap_stuck_share=0))
+    live = LiveSite(16, jobs=jobs, physics=PhysicsSettings(cap_stuck_share=0))
     book, saves_wait = live.leader.ramp.book, []
     for _ in range(3):
-        for server in live.cluster.servers[11:]:
+        for server in live.cluster.servers[13:]:
             server.agent.hardware.pause()  # As its guard would, with no lease.
-        for _ in range(47):
+        for _ in range(91):
             live.wait(0.2)
             view = live.leader.latest
             if live.leader.ramp.waiting and book.is_clear(view.now):

@@ -36,6 +36,7 @@ def test_the_share_for_a_speed_gives_that_speed():
     assert BENT.share(BENT.speed(SHARES)) == pytest.approx(SHARES)
 
 
+@pytest.mark.slow
 def test_a_job_that_collapses_under_deep_caps_is_left_at_its_knee():
     """Both are declared alike, and are alike above the knee."""
     above = tuple((share, share**WORK.slowdown) for share in (KNEE, 0.6, 0.8))
@@ -55,6 +56,7 @@ def test_a_job_that_collapses_under_deep_caps_is_left_at_its_knee():
     live.assert_kept(answer)
 
 
+@pytest.mark.slow
 def test_a_large_job_has_its_own_curve():
     jobs = JobGroup("work", 1, nodes=66), JobGroup("work", 1)
     live = LiveSite(67, jobs=jobs, layout={"ramp_mw_per_s": 1})

@@ -14,6 +14,8 @@ from wattlease.model.privacy import HIDDEN, visible
 from wattlease.model.swing_views import SMOOTHED
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
 
+pytestmark = pytest.mark.slow
+
 LIMIT_W, NODES = 20_000, 24
 SWINGS = JobProfile("swings", "gpu", busy_w=6000, slowdown=0.5, swing=0.2, swing_period_s=6)
 SOUND = PhysicsSettings(cap_stuck_share=0)
