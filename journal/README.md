@@ -204,6 +204,7 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [old-and-new-leader](old-and-new-leader.md): the rebuilt leader against the old one on fresh seeds, and what still fails.
 - [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
 - [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
+- [quick-answer](quick-answer.md): where the time from a request to its acceptance went, and what took it out.
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.

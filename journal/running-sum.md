@@ -25,3 +25,18 @@ So a second sum keeps about the least that a look could show. If that is enough 
 The simulator takes a look that it does not keep at each confirmation, and fails if the sum is under its bound. Both leave out what new readings teach of meters' errors and jobs' draw: that is noise from look to look, and no sum can follow it.
 
 For 60 random runs I also made that check at every addition, and server by server: 227 checks, and no term was ever under. The sum confirmed 51 of the 55 events that were shed first, and a whole look, with its own errors and ceiling, would have confirmed all 51.
+
+## On starved cores it first made things worse, and then no better
+
+`thin` at 7,200 servers, whole cluster on 3 cores of a busy machine, taking its whole one-second offer again and again. Old and new ran side by side.
+
+| | offers refused | looks for each event | the leader's CPU in confirming |
+| --- | --- | --- | --- |
+| a look when the answers could be enough | 2 of 24 | 10 | 36 ms |
+| the first sum | **8 of 24** | 14 | 105 ms |
+
+A server whose answer is 0.54 s late counts as silent, and I had let any news of a silent server void the sum. So from 0.54 s on, the leader looked every 11 ms.
+A server that is only late now has a forged term too. Until it answers, it also owes the gap that it leaves in the slices. A look that confirms nothing is not repeated for half a round.
+
+With that, the sum refused 2 of 16, and so did the old code beside it. **So the sum does not end those refusals.** The guess behind it was wrong: the leader takes under a tenth of those cores while it waits.
+The rest goes to the relays and to the rig's packed agents.
