@@ -1,4 +1,4 @@
-"""A drop counts from no load that is not there, such as a job that a meter only still shows."""
+"""What a meter only seems to show is neither load nor a fall in load."""
 
 import pytest
 from msgspec.structs import replace
@@ -82,3 +82,16 @@ def test_a_job_that_was_given_up_on_a_silent_server_is_a_fall_from_a_baseline_th
     live.wait(15)
     assert live.leader.history.baseline_w(-1) > 19 * WORK.busy_w + 3 * GPU.idle_w
     assert live.load_w() < 1.005 * (19 * WORK.busy_w + GPU.idle_w)
+
+
+@pytest.mark.parametrize("drop_kw", [6, 11])
+def test_a_raise_that_the_hardware_ignores_is_no_fall_in_load(drop_kw):
+    live = LiveSite(8)
+    live.wait(12)
+    assert live.event("first", 10, hold_s=5, drop_mw=drop_kw / 1e3).result == "accepted"
+    live.wait(14)
+    live.cluster.plant.physics.stuck[:] = True
+    live.wait(20)
+    table_w = live.leader.loads.by_scope_w(live.snapshot(), live.leader.history.held)[-1]
+    assert live.power_mw() * 1e6 < 0.9 * 8 * WORK.busy_w
+    assert table_w == pytest.approx(8 * WORK.busy_w, rel=0.01)

@@ -32,6 +32,8 @@ NOISE = 0.05
 """One reading can be off by this share."""
 UNDER_CAP = 0.9
 """Hardware may hold a job somewhat under its cap. Below this share of it, no cap is at work."""
+REPEATED_S = 45.0
+"""Hardware can ignore a raise. Within this time its agent has repeated it, and that has shown."""
 SUDDEN = 4.0
 """No log says when stray load starts or ends. A change by this factor is taken to be one."""
 
@@ -42,7 +44,10 @@ def after_readings(
     """`table` must be following this snapshot. `held` says which halls are held down."""
     idle_w, stray = snapshot.inventory.idle_w, table.number == 0
     at_work = _at_work(snapshot)
-    free = _unrestrained(snapshot, at_work)
+    free = _unrestrained(snapshot, at_work & ~_at_an_old_cap(table, snapshot))
+    table = replace(
+        table, restrained_w=select(at_work, snapshot.estimate_w * ~free, table.restrained_w)
+    )
     shown_w = excess(snapshot.estimate_w - idle_w)
     low_w, high_w = _interval_w(snapshot)
     load_w = _with_guesses_w(table, snapshot, shown_w, held)
@@ -91,6 +96,16 @@ def _unrestrained(snapshot: SiteSnapshot, at_work: Mask) -> Mask:
     loose = (cap_w + 1 > snapshot.free_high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
     loose[snapshot.smoothed.servers[~snapshot.smoothed.found]] = False  # It is being scouted.
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
+
+
+def _at_an_old_cap(table: LoadTable, snapshot: SiteSnapshot) -> Mask:
+    """Those that may lately have been raised, and have not moved from where a cap held them."""
+    changed_at = np.maximum(snapshot.changed_at, snapshot.envelope.server_table.since)
+    if not (lately := table.read & (changed_at > snapshot.now - REPEATED_S)).any():
+        return lately
+    reading_w, lowest_w = snapshot.estimate_w, snapshot.inventory.min_cap_w
+    unmoved = (np.abs(reading_w - x) < NOISE * x for x in (table.restrained_w, lowest_w))
+    return lately & np.logical_or(*unmoved) & (reading_w > (1 - NOISE) * lowest_w)
 
 
 def _interval_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:

@@ -69,7 +69,14 @@ def restored(logged: LoadRows, snapshot: SiteSnapshot, jobs: Jobs) -> LoadTable:
     load_w[moved] = [brought_w[job] for job in number[moved].tolist()]
     warming_until[moved] = snapshot.now + WARM_UP_S
     return LoadTable(
-        number, allocations.token.copy(), load_w, load_w > 0, warming_until, away_w, {}
+        number,
+        allocations.token.copy(),
+        load_w,
+        load_w > 0,
+        warming_until,
+        away_w,
+        {},
+        np.zeros_like(load_w),
     )
 
 

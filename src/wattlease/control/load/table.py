@@ -42,6 +42,8 @@ class LoadTable:
     """These jobs would still be there but for the event, and so are still that hall's load."""
     last_seen_w: Mapping[str, float]
     """By workload: the figure of the last of its servers to be emptied."""
+    restrained_w: Floats
+    """Its last reading at work, if something may then have been holding it back. Otherwise 0."""
 
     def by_scope_w(self, snapshot: SiteSnapshot) -> Floats:
         """For each hall, and then for the site. Servers that we have switched off count as on."""
@@ -89,7 +91,7 @@ class LoadTable:
             if ended := jobs.get(int(self.number[server])):
                 last_seen_w[ended.spec.workload] = float(self.load_w[server])
         number, token = allocations.number.copy(), allocations.token.copy()
-        return LoadTable(number, token, load_w, read, until, away_w, last_seen_w)
+        return LoadTable(number, token, load_w, read, until, away_w, last_seen_w, self.restrained_w)
 
     def _placed_again(self) -> set[int]:
         away = np.array([home.job for home in self.away_w], int)
