@@ -105,7 +105,7 @@ def test_a_job_that_outgrows_its_known_peak_under_a_limit_is_given_that_time():
     live = LiveSite(1, jobs=NO_JOBS)
     live.submit("job", time_limit_s=60)
     live.wait(25)
-    assert live.event("cap", 10, hold_s=60, limit_mw=1).result == "accepted"
+    assert live.event("cap", 10, hold_s=60, limit_mw=0.007).result == "accepted"
     live.wait(12)
     physics = live.cluster.plant.physics
     physics.load(0, replace(WORK, busy_w=GPU.peak_w), 0.0)
