@@ -60,6 +60,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Promising and shedding
 
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
+- [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
 - [reserve-firings](reserve-firings.md): a firing is an event; latches; a reserve's claim; what random runs found.
 - [frequency](frequency.md): who reads the frequency, and how a crossing is told from noise.
 - [one-schedule](one-schedule.md): one schedule both admits events and acts on them.

@@ -1,0 +1,57 @@
+# Standing limits
+
+## The problem
+
+A grid that moves a limit every 2 s could only amend an event. Each amendment could be refused, each was kept for ever, and the thousandth was the last, after 33 minutes.
+
+## Where the promise lives
+
+| option | outcome |
+| --- | --- |
+| Each limit becomes an event, as a reserve's firing does | Not built. It gets a verdict and a report for nothing, but makes 43,200 events a day. |
+| One event at the floor, in the agenda's list of limits | Not built. All that reads that list would act on it: jobs would be moved and parked for a floor that may never be asked for, until an end that never comes. |
+| **A claim beside the reserves', called a band** | Chosen. The gate, switching, maintenance, site changes and schedulers' holds already go through claims. Booking shares the reserves' code. |
+
+The limits in force go only to the governor, so a new limit does not rebuild the agenda. The log keeps the latest limit and a short staircase of what is owed.
+A default is ordered as half a number after the limit that it replaces, so it loses a race with a sender that has just come back.
+
+Admission keeps a whole failover out of every deadline, since a delayed limit cannot be refused. The cost is that deadlines under about 2 s get no useful floor:
+on `small`, which draws 273 kW, 4 s gives 103 kW and 1 s gives 284 kW. A trigger through the relays, as reserves have, would mend that. It is not built.
+
+An event's judge needs the whole window, so standing limits have their own, which goes a second at a time. Its rows get coarser with age in fixed tiers.
+Halving the older half whenever the list is full was dropped on paper: everything over about 90 minutes old would have ended in one row.
+
+## What tests found
+
+- Seed 99 of the new draw was 20% over in the last half second of its period. The judge skips the second in which a period ends, so it was done early, and closing the record lifted the limit. Closing now waits until the end is past.
+- Odd requests found that a time such as `9999-12-31T23:59:59-23:00` overflowed as it was forwarded to the leader. Only `start` had been checked. Now every request is.
+- Outside an event, Slurm's jobs were lent time only after 30 s of slowing in a row. A moving limit slows a job for less, again and again, so under one every second is lent.
+
+Seeds 1 to 200 had two more findings. Seed 58 was a fault in the envelope's oracle. Seed 9, a wrong load past the fault budget, no longer showed after other changes, and was not traced.
+
+## The unused share
+
+`follow` passed on its first run, but the target for its unused share is 6.5%, or about 132 MJ. Megajoules by phase, before any change:
+
+| run | unused share | work lost | until the cut | cut and after | at the floor | the rise from the floor |
+| --- | --- | --- | --- | --- | --- | --- |
+| real processes, seed 6101 | 7.9% | 7.43% | 29 | 12 | 7 | 119 |
+| real processes, seed 6102 | 7.9% | 7.57% | 16 | 29 | 7 | 115 |
+| simulated, seed 6100 | 8.8% | 8.05% | 31 | 36 | 7 | 112 |
+
+The guess had been that each new step's caution would cost most. It is the rise from 26 MW, which runs at 0.25 MW/s under a ramp limit of 1.
+A trace of the book showed why. Of the usable 950 kW in a second, jobs' own swings claim 350 and the slices' ripple 270. Resumes keep up 80% of the rest.
+
+The ripple sat near the 300 kW that is tolerated, because releases only had to make it no worse. The branch `even-releases` lets those that even it out go first while many wait.
+The model replays the 3,655 pulses of a real run against the book's arithmetic. It reads about 0.04 MW/s high.
+
+| order of releases | model's pace, MW/s | model's mean ripple, kW | real processes, seed 6102 |
+| --- | --- | --- | --- |
+| by worth, as before | 0.30 | 206 | 7.9% unused, 7.57% lost |
+| even first, in one batch as large as the ripple | 0.32 | 161 | 7.6% unused, 8.09% lost. The extra loss came during the cut, before any long queue; the rise lost less |
+| even first, 30% of the ripple at a time, as on the branch | 0.35 | 127 | not yet run |
+| no ripple at all, as a bound | 0.49 | 0 | |
+
+The branch is not merged, since it changes every recovery from slices and its last form has not run at full size.
+Nor is it enough for 6.5%, which needs about 0.4 MW/s. The swings' claim is what is left. Capping the large gangs at their troughs while the queue is long would free it,
+and by arithmetic gives about 6%. It was not built: it slows the most valuable jobs by about as much work as the quicker rise wins back.
