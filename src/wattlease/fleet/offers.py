@@ -17,7 +17,7 @@ from wattlease.model.api import ProblemError, Reply
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import encode
 
-OFFER_SLACK = 0.002
+OFFER_SLACK = 0.003
 """Of the baseline, which moves a little between an offer and the request that takes it."""
 MOST_UNDER_WAY = 100
 

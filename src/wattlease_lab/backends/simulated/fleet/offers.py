@@ -1,4 +1,4 @@
-"""The one excuse for a fleet that refuses its own offer inside the fault budget."""
+"""The two excuses for a fleet that refuses its own offer inside the fault budget."""
 
 from collections.abc import Iterator
 
@@ -6,6 +6,7 @@ from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.links import LinkWatch
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
 from wattlease_lab.backends.simulated.fleet.upsets import NOTICED_S
+from wattlease_lab.backends.simulated.offers import BASELINE_SLACK
 from wattlease_lab.checks.findings import offer_id
 from wattlease_lab.checks.outages import Span
 from wattlease_lab.checks.windows import exchanges
@@ -16,9 +17,9 @@ SILENT_S = 0.9
 
 
 def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator[str]:
-    """The ids of events whose offer counted on a site that was lost before the offer was answered.
+    """The ids of events whose offer lost a site, or some of its baseline, before it was answered.
 
-    Such a site must be counted at its peak, so that refusal is the right one. But the offer may
+    A lost site must be counted at its peak, so that refusal is the right one. But the offer may
     shrink by no more than the span from that site's idle power to its peak.
     """
     events = {each.sent.id: each for each in exchanges(record.history)}
@@ -33,7 +34,11 @@ def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator
                 for kind in plan.scenario.sites[site].template.server_types
             )
             shrunk_mw = (first.answer.feasible_mw or 0.0) - (taken.answer.feasible_mw or 0.0)
-            if lost_w and shrunk_mw * 1e6 <= lost_w:
+            # An offer is a floor, so from a baseline that has fallen the same drop is deeper.
+            fell_mw = first.answer.baseline_mw - taken.answer.baseline_mw
+            slack_mw = BASELINE_SLACK * first.answer.baseline_mw
+            same_floor = fell_mw > slack_mw and shrunk_mw <= fell_mw + slack_mw
+            if same_floor or (lost_w and shrunk_mw * 1e6 <= lost_w):
                 yield name
 
 

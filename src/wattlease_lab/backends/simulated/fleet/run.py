@@ -234,8 +234,8 @@ class FleetRun:
 
     def _excused(self, finding: Finding) -> bool:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
-        lost_a_site = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
-        if self._careful and finding.rule == "offer" and finding.message.startswith(lost_a_site):
+        voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
+        if self._careful and finding.rule == "offer" and finding.message.startswith(voided):
             return True
         upsets, commitments = self._upsets, self._grid.commitments
         upset = (x for x in commitments if upsets.lost_a_share(x) or upsets.saw_a_step(x))
