@@ -22,7 +22,7 @@ Whether the trough has moved is judged by the *range* of readings under one cap.
 A mean of readings that are staggered over a second blurs a swing of under 3 s. Such a job is measured by the spread across its servers instead.
 
 At first only jobs that were declared to swing were scouted, and the others were capped once their meters had shown a swing. Three of 40 random runs then broke the limit while the site came up,
-each with a job that was declared steady. Now every job whose caps span more than the limit is scouted. Four more broke it on sites where one server's rise is most of the limit, so swings must leave room for one server too.
+each with a job that was declared steady. Now every job whose caps span more than half of the limit is scouted. Four more broke it on sites where one server's rise is most of the limit, so swings must leave room for one server too.
 
 ## How deep
 

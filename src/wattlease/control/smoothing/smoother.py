@@ -38,7 +38,7 @@ class WatchedJob(NamedTuple):
     servers: Ints
     swing: JobSwing
     is_large: bool
-    """The site smooths, and this job's caps alone span more than the ramp limit."""
+    """The site smooths, and this job's caps alone span more than half of the ramp limit."""
 
 
 class Smoother:
@@ -105,7 +105,7 @@ class Smoother:
             swing = known.get(number) or self._first_swing(number, servers, snapshot)
             row = int(units.row[first := servers[0]])
             span_w = (inventory.peak_w[first] - inventory.min_cap_w[first]) * units.size[row]
-            is_large = inventory.site.smooth and span_w > ramp_limit.largest_step_w(inventory.site)
+            is_large = inventory.site.smooth and span_w > ramp_limit.most_ripple_w(inventory.site)
             self.watched.append(WatchedJob(number, row, servers, swing, bool(is_large)))
 
     def _first_swing(self, number: int, servers: Ints, snapshot: SiteSnapshot) -> JobSwing:
@@ -162,11 +162,13 @@ class Smoother:
 
     def _caps_of(self, job: WatchedJob, snapshot: SiteSnapshot) -> SmoothedServers:
         at, swing, inventory = job.servers, job.swing, snapshot.inventory
+        # A step is measured net of noise, so that noise alone is never taken for one.
+        step_w = swing.step_w and swing.step_w + noise_w(snapshot.ratings, swing.trough_w, len(at))
         trough_w, top_w = (
             between(
                 np.full(len(at), each_w, np.float32), inventory.idle_w[at] + 1, inventory.peak_w[at]
             )
-            for each_w in (swing.trough_w, swing.trough_w + swing.step_w)
+            for each_w in (swing.trough_w, swing.trough_w + step_w)
         )
         cap_w = np.floor(trough_w + self._over_trough_w(job, snapshot))
         cap_w = between(cap_w, inventory.min_cap_w[at], inventory.peak_w[at])
