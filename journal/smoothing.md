@@ -52,6 +52,8 @@ Troughs are logged. An event's caps hide them, so a new leader would otherwise s
 
 ## Starting 150,000 servers
 
+In the simulator, at a twentieth of its size and with its stops marked as measured, `gigawatt` lost 29.2% in its first event on one seed. After the changes below another seed lost 26.0%, and 5.1% to smoothing, and delivered 103.9%.
+
 Every job's stop is measured once, and `gigawatt` has 42,440. At a twentieth of its size that looked merely slow. The real leader at full size, with arrays for agents, showed two limits that no small run reaches.
 A batch was at most 1,000 jobs, and takes 11 to 19 s. And routine saves held half of the ramp's room, which left enough for two gangs of 512 at a time.
 

@@ -106,6 +106,7 @@ class Smoother:
             row = int(units.row[first := servers[0]])
             span_w = (inventory.peak_w[first] - inventory.min_cap_w[first]) * units.size[row]
             is_large = inventory.site.smooth and span_w > ramp_limit.most_ripple_w(inventory.site)
+            is_large &= units.size[row] > 1  # A lone server would be its own scout.
             self.watched.append(WatchedJob(number, row, servers, swing, bool(is_large)))
 
     def _first_swing(self, number: int, servers: Ints, snapshot: SiteSnapshot) -> JobSwing:
