@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from standin import cpu_s
 
 from wattlease.api import AsyncClient
-from wattlease.cli.site import proposal
+from wattlease.cli.site import CHANGE_S, proposal
 from wattlease.control.limits import BASELINE_S
 from wattlease.daemons.controller import run_controller
 from wattlease.ledger.state import encode
@@ -143,7 +143,8 @@ class Campus:
         self.floor, self.processes = Floor(), {}
         self._stalls_s = {name: PROCESSES.RawValue("d") for name in logs}
         self._start("floor", self.floor.run, scenario, site, folders)
-        self.client = AsyncClient(Profile.read(folders.credentials.profile_file("operator")))
+        profile = Profile.read(folders.credentials.profile_file("operator"))
+        self.client = AsyncClient(profile, timeout_s=CHANGE_S)
 
     def _start(self, name, work, *arguments):
         self.processes[name] = PROCESSES.Process(target=work, args=arguments, daemon=True)

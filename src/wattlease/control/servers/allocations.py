@@ -26,11 +26,10 @@ class Allocations(JobColumns):
     """It mirrors the ledger. What the servers say is added only to its frozen copies."""
 
     jobs_at_once, jobs_a_piece = 5000, 500
-    """Of a draft: its first step, which is all that most sites need, and the others. A job takes
-    about 30 µs."""
+    """A draft of more jobs than the first is made in pieces. A job takes about 30 µs."""
 
-    def __init__(self, inventory: Inventory, ledger: Ledger, most_jobs: int | None = None) -> None:
-        """With `most_jobs`, the other jobs are left for `read_on`."""
+    def __init__(self, inventory: Inventory, ledger: Ledger, at_once: bool = True) -> None:
+        """Unless `at_once`, the jobs are left for `read_on`."""
         super().__init__(inventory)
         self.ledger = ledger
         self.phases = Phases(inventory.site)
@@ -44,7 +43,7 @@ class Allocations(JobColumns):
         self.draft: Allocations | None = None
         """The same for an inventory that may come next. It is told of every change too."""
         self._unread = dict.fromkeys(reversed(ledger.state.jobs))
-        self.read_on(most_jobs or len(self._unread))
+        self.read_on(len(self._unread) if at_once else 0)
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
 
     @property
@@ -59,7 +58,7 @@ class Allocations(JobColumns):
 
     def begin_draft(self, inventory: Inventory) -> "Allocations":
         """One that is whole at once is not kept, since it is as quickly made again."""
-        draft = type(self)(inventory, self.ledger, self.jobs_at_once)
+        draft = type(self)(inventory, self.ledger, len(self.ledger.state.jobs) <= self.jobs_at_once)
         self.draft = draft if draft.unfinished else None
         return draft
 

@@ -17,6 +17,8 @@ DRAFT_KEPT_S = 600.0
 
 def is_same(one: Site, other: Site) -> bool:
     """Whether arrays that were made for one serve for the other."""
+    if one == other:  # This takes a fraction of the time.
+        return True
     same_rows = (one.column("name"), one.relays) == (other.column("name"), other.relays)
     return same_rows and not SiteDiff(one, other).lines
 
