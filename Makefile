@@ -6,11 +6,17 @@ CORES_PER_WORKER = 1
 MOST_WORKERS = 16
 WORKERS ?= $(shell $(PYTHON) -c "import os; print(min($(MOST_WORKERS), len(os.sched_getaffinity(0)) // $(CORES_PER_WORKER)))")
 PYTEST = pytest -q -n $(WORKERS) --dist worksteal $(ARGS)
+NATIVE = native/pyproject.toml native/setup.py native/wattlease_native.c
+# It is built in a copy, since several environments may be installed at once. The lowest versions'
+# environment goes without it, so that the tests run on both back ends.
+TRY_NATIVE = rm -rf $(VENV)/native && mkdir $(VENV)/native && cp $(NATIVE) $(VENV)/native \
+	&& $(BIN)/pip install -q --disable-pip-version-check $(abspath $(VENV))/native >$(VENV)/native.log 2>&1 \
+	|| echo "Going on without the optional native module. $(VENV)/native.log says why."
 
 # The tests run side by side, so numpy's own threads would only take their cores.
 test test-lowest test-all: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo test test-lowest test-all lint lint-rules lint-format lint-types lint-imports clean
+.PHONY: demo test test-lowest test-all fuzz-native lint lint-rules lint-format lint-types lint-imports clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
@@ -26,6 +32,14 @@ test-all: CORES_PER_WORKER = 2
 test-all: MOST_WORKERS = 12
 test-all: $(VENV)/installed-all .venv/kubernetes/installed
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
+
+fuzz-native: $(VENV)/installed-test
+	mkdir -p out/fuzz
+	$(CC) -O1 -g -Wall -Wextra -fsanitize=address,undefined -fno-sanitize-recover=all -shared -fPIC \
+		-I$$($(BIN)/python -c "import sysconfig; print(sysconfig.get_path('include'))") \
+		native/wattlease_native.c -lgcrypt -o out/fuzz/wattlease_native.so
+	LD_PRELOAD=$$($(CC) -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
+		PYTHONPATH=out/fuzz FUZZ_MUTATIONS=1000000 $(BIN)/pytest -qs tests/transport/test_sealing.py
 
 lint: lint-rules lint-format lint-types lint-imports
 
@@ -48,12 +62,14 @@ $(BIN)/pip:
 	@$(PYTHON) -c "import sys; sys.exit(sys.version_info < (3, 11) and 'wattlease needs Python 3.11 or newer: run make PYTHON=python3.11')"
 	$(PYTHON) -m venv $(VENV)
 
-$(VENV)/installed: pyproject.toml | $(BIN)/pip
+$(VENV)/installed: pyproject.toml $(NATIVE) | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e .
+	@$(TRY_NATIVE)
 	touch $@
 
-$(VENV)/installed-test: pyproject.toml | $(BIN)/pip
+$(VENV)/installed-test: pyproject.toml $(NATIVE) | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e ".[test]"
+	@$(TRY_NATIVE)
 	touch $@
 
 $(LOWEST)/installed: pyproject.toml
@@ -74,6 +90,7 @@ $(VENV)/installed-lint: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e ".[test,lint]"
 	touch $@
 
-$(VENV)/installed-all: pyproject.toml | $(BIN)/pip
+$(VENV)/installed-all: pyproject.toml $(NATIVE) | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -e ".[test,test-all]" torch==2.13.0
+	@$(TRY_NATIVE)
 	touch $@
