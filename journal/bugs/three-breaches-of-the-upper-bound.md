@@ -19,3 +19,8 @@ Each was traced by printing the bound's terms beside the true power, for every s
 In `simulate --large --seed 74` an agent restarted while its cap was falling. A new agent sets the lowest cap, which may take its whole rated time from wherever the last one had got to.
 The leader heard of that only at the agent's first renewal, 0.8 s later, and its bound was 190 W low meanwhile. An agent that finds the last one's lease still running now reports at once.
 Others still wait for a random part of a renewal, so a hall that boots makes no burst. Making the plant never fall more slowly for a lower cap would also have passed, but only by assuming more of real devices.
+
+## A fifth, in the bound from readings
+
+In `simulate --fleet --seed 70031` two of a hall's three servers ignored their new caps. That is a chance of 1 in 280, and the manual promises cover down to 1 in 1,000.
+The bound from orders had it, but the bound from readings covered only four deviations, and a verdict takes the lower of the two. Both now count failed caps in whole servers.

@@ -7,6 +7,7 @@ from tests.control.jobs.test_shared_servers import amendment, shared_site
 from tests.control.live import LiveSite
 from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
 from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.readings import witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.slices import PERIOD_S
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
@@ -80,3 +81,13 @@ def test_the_bound_follows_a_cap_whose_fall_begins_again_because_its_agent_has_r
         live.wait(0.1)
         terms = confirmed(view := live.snapshot(), view.now).terms
         assert (live.cluster.plant.draws() <= 1.01 * (terms.level_w + terms.outlook.late_w)).all()
+
+
+def test_the_bound_from_readings_covers_two_failed_caps_among_three_that_are_new():
+    """That happens about once in 300 such moments, which is too often to leave out."""
+    live = LiveSite(3, jobs=(JobGroup("work", 3, pausable=False),))
+    live.take_offer("e", 10)
+    live.wait(1.9)
+    view = live.snapshot()
+    assert not view.verified.any() and (view.top_cap_w < 5900).all()
+    assert witnessed(view, [WHOLE_SITE]).high_w[WHOLE_SITE] >= 2 * 6100 + view.top_cap_w.max()

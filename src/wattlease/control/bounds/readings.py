@@ -113,6 +113,10 @@ class ReadTerms(ServerTerms):
     def ripple_w(self, scope: int) -> float:
         return self._acknowledged.ripple_w(scope) if scope in self._limited else 0.0
 
+    def sudden_failure_w(self, scope: int) -> float | None:
+        """Nothing can make up for a cap that has already failed, so they count in whole servers."""
+        return 0.0
+
     def _unread_w(self, servers: Ints) -> tuple[Floats, Floats]:
         """The least and the most that these can draw."""
         view, envelope, inventory = self.view, self.view.envelope, self.view.inventory
