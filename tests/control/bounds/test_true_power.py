@@ -1,4 +1,4 @@
-"""Cases in which the true power once passed the leader's upper bound."""
+"""Cases in which the true power once left the bounds of the leader."""
 
 import numpy as np
 import pytest
@@ -7,7 +7,7 @@ from tests.control.jobs.test_shared_servers import amendment, shared_site
 from tests.control.live import LiveSite
 from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
 from wattlease.control.bounds.acknowledged import confirmed
-from wattlease.control.bounds.readings import witnessed
+from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.slices import PERIOD_S
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
@@ -91,3 +91,14 @@ def test_the_bound_from_readings_covers_two_failed_caps_among_three_that_are_new
     view = live.snapshot()
     assert not view.verified.any() and (view.top_cap_w < 5900).all()
     assert witnessed(view, [WHOLE_SITE]).high_w[WHOLE_SITE] >= 2 * 6100 + view.top_cap_w.max()
+
+
+def test_a_server_that_has_been_told_to_power_off_proves_no_draw():
+    live = LiveSite(20, jobs=(JobGroup("work", 2),))
+    live.take_offer("deep", 80)
+    empty = ~live.snapshot().has_job
+    while not (view := live.snapshot()).off[empty].all():
+        assert live.world.t_s < 80
+        low_w = ReadTerms(view, ()).low_w()
+        assert (low_w <= 1.1 * live.cluster.plant.draws())[empty].all()
+        live.wait(0.1)

@@ -130,6 +130,8 @@ class ReadTerms(ServerTerms):
         unshed = runs & (envelope.changes.was_w[servers] <= envelope.top_w[servers])
         most_w = np.maximum(most_w, draw_w * unshed)
         lit = heard | envelope.server_table.switches.lately_on(servers, view.now)
+        # One that has been told to power off does so at any moment, and cannot report that.
+        lit &= ~view.allocations.asleep[servers] | view.allocations.waking[servers]
         rest_w = np.where(lit, idle_w, off_w)
         least_w = np.where(runs, np.minimum(draw_w, standing.cap_w[servers]), rest_w)
         return np.minimum(least_w, most_w), most_w
