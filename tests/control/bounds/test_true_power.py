@@ -72,11 +72,13 @@ def test_the_bound_follows_a_cap_whose_fall_begins_again_because_its_agent_has_r
     live = LiveSite(20, physics=PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0))
     assert live.event("e", 10, drop_mw=0.015).result == "accepted"
     live.wait(1)
+    sessions = live.leader.server_table.readings["session"]
+    before = sessions.copy()
     for server in live.cluster.servers:
         server.agent.kill()
         server.agent.revive()
     live.wait(0.1)
-    assert (live.snapshot().envelope.standing.cap_w == 4650).all()
+    assert (sessions != before).all()
     for _ in range(20):
         live.wait(0.1)
         terms = confirmed(view := live.snapshot(), view.now).terms
