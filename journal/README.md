@@ -27,7 +27,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [back-to-back](back-to-back.md): parked jobs serve the windows that follow.
 - [programmes-and-orders](programmes-and-orders.md): selling a megawatt once, and what is promised of an order that cannot be refused.
 - [schedules](schedules.md): many events in one entry, judged a few at a time.
-- [short-reserves](short-reserves.md): what a reserve owes when jobs end, and why none is quicker than 0.5 s.
+- [short-reserves](short-reserves.md): what a reserve owes when jobs end, and why at first none was quicker than 0.5 s.
 - [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first. **Superseded** by fixed-target.
 - [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free. Since fixed-target, only until its acceptance.
 - [cost-at-full-size](cost-at-full-size.md): what the fixes cost at 12,000 servers.
@@ -61,6 +61,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
 - [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
+- [reserve-timing](reserve-timing.md): measuring how long a trigger takes, and leaving a slow reserve to the leader.
 - [reserve-firings](reserve-firings.md): a firing is an event; latches; a reserve's claim; what random runs found.
 - [frequency](frequency.md): who reads the frequency, and how a crossing is told from noise.
 - [one-schedule](one-schedule.md): one schedule both admits events and acts on them.

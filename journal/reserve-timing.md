@@ -1,0 +1,37 @@
+# A reserve's time: measuring the reach, and using the rest
+
+## The reach
+
+**Problem.** Admission took a trigger to need 0.1 s on every site, and refused deadlines under 0.5 s because real processes had been slower. So a quick site could not sell what it had,
+and one whose orders take 0.4 s still sold half a second.
+
+| option | against |
+| --- | --- |
+| Time the orders that the leader gives anyway | A quiet site gives few, and never all at once. The queue is the whole delay. Reasoned, not built |
+| A rehearsal in the relays | New messages in relays and agents, for the same pushes. Reasoned, not built |
+| Probe in every term | Every site would pay for it, just after each failover |
+| **Send every server its present order again, when a reserve is asked about or is near** | It times the way back too, so it is on the high side |
+
+The figure is logged, so that an offer and its taking, and the next leader, go by the same one. What it exceeds 0.1 s by comes off the deadline, and so floors, the ladder and the alarms needed no new rule.
+
+`blink` is now run, and refused: a stop alone takes 0.2 s of its 0.25 s. On real processes with 12,000 servers, on cores that were badly overloaded, that answer took 1.8 s and the reach was 0.71 s.
+Under a like load, and before this change, `called` took 0.75 s to respond. So the figure is of the right size there. A rig that is a little slower still will refuse `called`.
+
+**What it uncovered.** In 3 of 70 random runs a baseline then had a range, with no fault. An answer to an order repeats the agent's last reading, and the leader took that for a meter that had stuck.
+Any order could do this to one server, and the probe did it to all. An answer now says nothing either way.
+
+## Using the time
+
+**Problem.** The ladder fired at once whatever the deadline, so a reserve with 40 s in hand paused jobs and covered for silent servers.
+
+Relays now leave a slow reserve to the leader for up to 5 s. They stop waiting only on an arming that shows the firing as enforced, since that arming also carries its timer.
+The leader's word that it is logged is not enough: if every controller died between the two messages, nothing would fire.
+
+| 40 simulated servers, 15% of the load, held 15 s, one run each | before | after |
+| --- | --- | --- |
+| deadline of 10 s: deepest response | 135% | 116% |
+| throughput lost from the call to the end | 12.0% | 8.9% |
+| deadline of 40 s: deepest response | 135% | 108% |
+| throughput lost from the call to the end | 6.3% | 4.8% |
+
+It does nothing for deadlines of 2.5 s or less, such as `droop` has. A failover would not fit in those.
