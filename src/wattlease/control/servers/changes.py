@@ -79,6 +79,9 @@ class Changes:
 
     def go_by(self, inventory: Inventory) -> None:
         """Take up its ratings, which change as caps are timed."""
+        if inventory.ratings.cap_settle_s > self._ratings.cap_settle_s:
+            # A raise would now seem less far along. It has got at least as far as its meter shows.
+            self.from_w = np.maximum(self.from_w, np.minimum(self._reading_w, self._cap_w))
         self._inventory = inventory
 
     def note_raises(self, rise_cap_w: Floats) -> None:
