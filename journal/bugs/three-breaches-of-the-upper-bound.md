@@ -25,6 +25,11 @@ Others still wait for a random part of a renewal, so a hall that boots makes no 
 In `simulate --fleet --seed 70031` two of a hall's three servers ignored their new caps. That is a chance of 1 in 280, and the manual promises cover down to 1 in 1,000.
 The bound from orders had it, but the bound from readings covered only four deviations, and a verdict takes the lower of the two. Both now count failed caps in whole servers.
 
+## A sixth, past the fault budget
+
+In `simulate --seed 660006` a server took a raise, fell silent through two elections, and lapsed back to the cap that it had last reported. The new leader saw the same cap twice, and so no change,
+while the cap was still falling. A server that returns from silence with its meter over an unchanged cap now counts as falling from that reading.
+
 ## And one of the lower bound
 
 In `simulate --reserves --seed 56` twelve servers powered off together. Each still counted at idle until its last report was 1.75 s old, which called a kept event missed.

@@ -104,3 +104,22 @@ def test_a_server_that_has_been_told_to_power_off_proves_no_draw():
         low_w = ReadTerms(view, ()).low_w()
         assert (low_w <= 1.1 * live.cluster.plant.draws())[empty].all()
         live.wait(0.1)
+
+
+def test_a_server_that_was_raised_and_lapsed_while_silent_is_seen_to_be_falling():
+    """It comes back with the cap that it last reported, so only its meter shows the change."""
+    live = LiveSite(20, physics=PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0))
+    live.cluster.network.cut.update([live.cluster.servers[0].name])
+    live.wait(1)
+
+    def level_after_a_report_w(draw_w):
+        table, now = live.leader.server_table, live.snapshot().now
+        for name, said in {"heard": now, "cap_w": 4650, "draw_w": draw_w}.items():
+            table.readings[name][0] = said
+        table.owed_since[0], table.rise_cap_w[0], table.obeyed_at[0] = np.inf, 0, now
+        return confirmed(view := live.snapshot(), view.now).terms.level_w[0]
+
+    level_after_a_report_w(4650)
+    live.wait(8)
+    assert live.snapshot().silent[0]
+    assert level_after_a_report_w(5800) >= 0.99 * 5800

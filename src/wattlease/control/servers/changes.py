@@ -94,7 +94,12 @@ class Changes:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
-        # So may one that is back at its old cap have had the higher one, and be falling from that.
+        # One that was silent may have taken an earlier leader's raise, and lapsed back to the cap
+        # that it last reported. Only its meter shows that.
+        unreported = self._silent & ~standing.silent & (cap_w == self._cap_w)
+        if (unreported := unreported & (draw_w > cap_w * (1 + self._misread))).any():
+            self._rise_cap_w = np.maximum(self._rise_cap_w, draw_w * unreported)
+        # One that is back at its old cap may have had the higher one, and be falling from that.
         moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
         at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
