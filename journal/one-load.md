@@ -68,6 +68,8 @@ those servers at their caps. To keep the times in each replica's memory fails af
 **A phantom fall.** In fleet seed 70127 the hardware ignored a raise three times, and took it 30 s later. Meanwhile the job read as free at its old cap, and its figure slid down to that.
 For 45 s after a raise or a change of leader, a reading that has not moved from where a cap held it is now only a lower bound. I first compared it with the cap before the last, which a raise in two steps and a new leader both defeat. To distrust every low reading for that long would have hidden real falls under caps that keep moving.
 
+In stored plan 183 a new job saved throughout a baseline, so it was never read, and both the write and what its first guess lacked seemed to have gone. A write is now left out of the stored sum, as a fetch is, and the reading less the write is a lower bound.
+
 **A stale baseline.** With one sample a second, an offer's baseline was 2% off just after a gang started. Each round now takes a sample while a step lies in a free scope's ten seconds.
 
 **Two reports whose means were 4 to 5% off** were traced in their records, sample by sample. In one, a gang of two started in a hall of six, and the leader heard of it a second later, in a window of 10.5 s.

@@ -41,12 +41,13 @@ class LoadKeeper:
 
         A fall is measured from this sum, so any load that it lacked could end unnoticed: a job that
         has yet to be read, or one that has left the ledger and not yet the meter. The draw of
-        fetching a checkpoint is left out: the table never has it, so it would seem to have gone.
+        copying a checkpoint is left out: the table never has it, so it would seem to have gone.
         """
         table, idle_w = self._following(snapshot, held), self._inventory.idle_w
         fetching = snapshot.responsive & (snapshot.phase == Phase.FETCHING.value)
         busy = snapshot.has_job | (snapshot.estimate_w > (1 + NOISE) * idle_w)
         unread_w = (snapshot.estimate_w - idle_w) * (busy & ~table.read & ~fetching)
+        unread_w -= self._inventory.checkpoint_w * (snapshot.phase == Phase.SAVING.value)
         return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
 
     def beyond_idle_w(self, servers: Ints) -> Floats | float:

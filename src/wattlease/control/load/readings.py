@@ -51,6 +51,10 @@ def after_readings(
     shown_w = excess(snapshot.estimate_w - idle_w)
     low_w, high_w = _interval_w(snapshot)
     load_w = _with_guesses_w(table, snapshot, shown_w, held)
+    # A job that works on through a long save may have no other reading for minutes.
+    saving = (snapshot.phase == Phase.SAVING.value) & ~table.read & snapshot.current
+    at = np.flatnonzero(saving & snapshot.controlled & snapshot.verified)
+    load_w[at] = np.maximum(load_w[at], low_w[at] - snapshot.inventory.checkpoint_w[at])
 
     warming = table.warming_until > snapshot.now
     warming &= held.any() & ~(free & (high_w > (1 - NOISE) * load_w))
