@@ -1,5 +1,6 @@
 """The checkpoint file of a simulated job."""
 
+import os
 import shutil
 import struct
 from collections import Counter
@@ -73,7 +74,8 @@ class DiskFiles:
             return b""
 
     def ails(self, ailments: tuple[Ailment, ...]) -> bool:
-        return any((self._root / each).exists() for each in ailments)
+        """Every report asks this. Through `pathlib` it took longer than sealing and sending it."""
+        return any(os.access(f"{self._root}/{each}", os.F_OK) for each in ailments)
 
     def afflict(self, ailment: Ailment, begins: bool) -> None:
         """Each fault adds a file, since several may overlap."""
