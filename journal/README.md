@@ -188,6 +188,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Speed
 
 - [relay-and-pack-cost](relay-and-pack-cost.md): what each change to relays and packs gave, and why the relay's loop is not in C.
+- [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.

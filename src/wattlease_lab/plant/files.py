@@ -74,7 +74,7 @@ class DiskFiles:
             return b""
 
     def ails(self, ailments: tuple[Ailment, ...]) -> bool:
-        """Every report asks this. Through `pathlib` it took longer than sealing and sending it."""
+        """Every report asks this, and `pathlib` would take three times as long."""
         return any(os.access(f"{self._root}/{each}", os.F_OK) for each in ailments)
 
     def afflict(self, ailment: Ailment, begins: bool) -> None:
