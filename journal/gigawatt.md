@@ -25,3 +25,24 @@ They dropped 6% of the datagrams, and 2,541 servers were silent. So the relays g
 - 2,277 routine checkpoints failed in three minutes. A store that has just started refuses a job until its audit reaches it. A save that a user asks for is announced to the stores by its log entry,
   which is why the test for this passed, but a routine one has none. Now every save tells the stores first.
 - That audit takes three minutes at this size, since every store hears of every job. Until it ends, after a failover too, status counts the checkpoints that it has not reached as having a single copy.
+
+## The first whole run
+
+This was `059bb965`, with [that stall mended](../docs/large-jobs.md), on 134 cores and without the native module. It took 50 core-hours. The site was steady after about 770 s:
+300 s to raise power, and the rest to measure 42,440 stops. No checkpoint failed meanwhile.
+
+**Both events were kept, and so was every other promise. But the drill failed, and it missed most of its targets.**
+
+| | measured | target |
+| --- | --- | --- |
+| offer | 643 MW | 520 |
+| lost to smoothing | 5.24% | 5.2% |
+| answers, to the first event and to the whole offer | 1.5 s, 4.6 s | 0.5 s |
+| first event: delivery, and work lost | 130%, 49% | 106%, 28% |
+| elections | 5, with one leader killed; 2 more in the warm-up | none but by its faults |
+| leases lapsed | 273,831 | the 15,000 that are cut off |
+| relays | 12 cores | 3 |
+
+The drill failed because too few status reads were answered, and because the rig never killed the second leader: it waited only 0.5 s for each read that would have told it of the acceptance.
+After the first kill, three new leaders in turn lost office, so leases lapsed and the site fell far under its target. That is the fail-safe at work, and it is where the work was lost.
+With arrays for agents and no faults, the same site had shown no election.
