@@ -27,6 +27,8 @@ So the target is the firm part, and the deeper level is the new field. The gover
 
 An order could override earlier promises, and in law it may. But the product would then accept a reserve and miss it by its own choice. So the gate bisects for the lowest level that harms none, and the answer names the promise that is in the way.
 
+That first gave nothing for an order due in 3 s beside even a tiny reserve, since the gate charges so hasty a fall with the whole load at any depth. The deeper level now has a due time of its own.
+
 On real processes with 12,000 servers and no faults, two drops of a fifth took 38.06 MW to 22.67 MW. An order down to 1 MW was then promised 11.56 MW, and got 9.19 MW. The difference is the cover for faults that did not come.
 
 **Not built:** parking more jobs after a short deadline. They would have to run in order to save, above a level that is already promised. A fleet takes neither feature, and says so.

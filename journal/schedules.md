@@ -41,6 +41,9 @@ No lease lapsed, the leader stayed, and it logged no slow step. So the 417 ms wa
 It is read in one place, and the page sends its file there. Of 102 variants of two sample files, as spreadsheets and people save them, none was misread and none crashed.
 Two ordinary ones with exponents were rejected, and are now read. The other 33 rejections name their cause. An empty amount is an error and not a free interval, since a lost cell would otherwise lift a limit.
 
+A tester then found what those variants had not: ignoring unknown columns, and guessing the last row's length, together booked the wrong hours for a sheet headed `Till`, `Duration` or `End Date`.
+Now no end is guessed, and a column that looks like a time or an amount is never ignored.
+
 ## Random runs
 
 `simulate --contracts` holds the plant to what clients sent, and checks that every read shows the whole of one revision. Its first 40 seeds all passed, which made me doubt it, so three bugs are planted in its tests.

@@ -30,7 +30,8 @@ def read(text, zone=OSLO):
         "".join(sorted(CLEAN.splitlines(keepends=True))),
         "Date;From;To;Limit (MW);Note\n21.07.2030;23:00;23:30;32,5;x\n21.07.2030;23:30;0:00;30\n",
         "start,end,limit\n7/21/2030 11:00 PM,11:30 PM,32500 kW\n21 Jul 2030 23:30,24:00,30MW\n",
-        "Start (UTC),limit_kw\n2030-07-21 21:00:00,32500\n2030-07-21 21:30:00,30000\n",
+        "day,Start (UTC),limit_kw\n21.7.2030,21:00,32500\n21.7.2030,21:30,3e4\n21.7.2030,22:00,-",
+        "Day," + CLEAN.replace("\n2030", "\nSunday,2030"),
         f"{CLEAN}2030-07-21T22:00Z,2030-07-21T23:00Z,none\n",
     ],
 )
@@ -42,6 +43,13 @@ def test_each_of_these_is_the_same_schedule(text):
     ("text", "says"),
     [
         ("", ":1: the header must name"),
+        ("start,bis,limit_mw\n2030-07-21 8:00,9:00,3\n2030-07-21 9:00,19:00,3", "when this row"),
+        ("start,Duration (min),limit_mw\n", "'Duration .min.' is not understood"),
+        ("Date,Start Time,End Date,End Time,limit_mw\n", "'End Date' is not understood"),
+        ("start\tend\tdrop_kw\n2030-07-21 8:00\t9:00\t6.000", "mark for thousands"),
+        (f'{HEAD}2030-07-21 8:00,9:00,6.000\n{SPAN},"750,5"', "mark for thousands"),
+        (f"{HEAD}2030-07-21T14:00Z,15:00,3", "give the end one too"),
+        (f"{HEAD}2030-07-21 17:00,16:00,3", "is not after the start"),
         (HEAD, "has 0 intervals"),
         (b"PK\x03\x04", "is a workbook"),
         (b"x" * 300_000, "larger than 256 KiB"),

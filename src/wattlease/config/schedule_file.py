@@ -2,14 +2,14 @@
 
 import json
 import re
-from datetime import UTC, datetime, timedelta, tzinfo
+from datetime import UTC, datetime, time, timedelta, tzinfo
 from decimal import Decimal
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
 from wattlease.config import quantities
-from wattlease.config.sheet_times import has_day, read_day, read_moment
+from wattlease.config.sheet_times import has_day, has_zone, read_day, read_moment
 from wattlease.config.sitefile.document import SiteFileError
 from wattlease.config.sitefile.sheets import likeliest_header, sheet_rows
 from wattlease.model.schedules import MAX_INTERVALS, ScheduleInterval
@@ -17,18 +17,24 @@ from wattlease.model.schedules import MAX_INTERVALS, ScheduleInterval
 MAX_FILE_BYTES = 256 << 10
 FREE = ("none", "-")
 """In place of an amount: the row asks for nothing."""
+LONGEST_NIGHT = timedelta(hours=16)
 
 _AMOUNTS = ("limit", "drop", "baseline")
 _COLUMN_HEADED = {
     **dict.fromkeys(("start", "starttime", "intervalstart", "periodstart", "from"), "start"),
     **dict.fromkeys(
-        ("end", "endtime", "intervalend", "periodend", "until", "to", "finish", "stop"), "end"
+        ("end", "endtime", "intervalend", "periodend", "until", "to", "till", "finish", "stop"),
+        "end",
     ),
     **dict.fromkeys(("date", "day"), "date"),
     **dict.fromkeys(("limit", "powerlimit"), "limit"),
     **dict.fromkeys(("drop", "reduction"), "drop"),
     "baseline": "baseline",
 }
+_TELLING_WORDS = frozenset(
+    (*_COLUMN_HEADED, "ends", "ending", "duration", "length", "minutes", "hours", "time", "zone")
+)
+"""A column with one of these in its heading may change what a row means, so it is not ignored."""
 _SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
 _NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
 
@@ -53,6 +59,10 @@ class _SheetRow(NamedTuple):
     end: datetime | None
     amounts_mw: dict[str, float]
 
+    @property
+    def asks(self) -> bool:
+        return bool(self.amounts_mw.keys() - {"baseline"})
+
 
 def read_schedule(path: Path, zone: tzinfo | None = None) -> tuple[ScheduleInterval, ...]:
     """`zone` is for times that have none. Raises `ValueError`, which names the line and cause."""
@@ -74,7 +84,7 @@ def parse_schedule(data: bytes, path: Path, zone: tzinfo | None) -> tuple[Schedu
     for row, end in zip(rows, _ends(path, rows), strict=True):
         amounts_mw = (row.amounts_mw.get(name) for name in ("drop", "limit", "baseline"))
         try:
-            if row.amounts_mw.keys() - {"baseline"}:
+            if row.asks:
                 intervals.append(ScheduleInterval(row.start, end, *amounts_mw))
         except ValueError as error:
             raise SiteFileError(path, row.line, str(error)) from error
@@ -90,8 +100,11 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
     )
     header_line, headings, rows = line, _headings(header), []
     headed = max((place + 1 for place, cell in enumerate(header) if cell), default=0)
+    # Where a comma can mark decimals, a point can mark thousands.
+    marks = "[.,]" if delimiter != "," or re.search(r'"\d[\d.]*,\d+ *\w{0,2}"', text) else ","
+    has_ends = any(heading and heading.column == "end" for heading in headings)
     try:
-        _check_header(headings)
+        _check_header(header)
         for line, cells in sheet_rows(path, text, delimiter, strict=True):
             given = {x: cell for x, cell in zip(headings, cells, strict=False) if x and cell}
             # A sheet that was sorted with its header has rows above it, where a title could be.
@@ -101,7 +114,9 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
             if any(cells) and cells != header and not is_title:
                 if any(cells[headed:]):
                     raise ValueError("a cell has no heading: quote a number that holds a comma")
-                rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, delimiter)))
+                rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, marks)))
+                if has_ends and rows[-1].asks and rows[-1].end is None:
+                    raise ValueError("nothing says when this row ends: its end is empty")
     except SiteFileError:
         raise
     except ValueError as error:
@@ -113,12 +128,20 @@ def _headings(cells: list[str]) -> list[_Heading | None]:
     return [_HEADINGS.get(re.sub(r"[\W_]", "", cell).lower()) for cell in cells]
 
 
-def _check_header(headings: list[_Heading | None]) -> None:
+def _check_header(header: list[str]) -> None:
+    headings = _headings(header)
     columns = [heading.column for heading in headings if heading]
     if "start" not in columns or not {"limit", "drop"}.intersection(columns):
         raise ValueError("the header must name the columns start, end, and limit_mw or drop_mw")
     if twice := [column for column in columns if columns.count(column) > 1]:
         raise ValueError(f"more than one column gives the {twice[0]}: keep one")
+    for cell, heading in zip(header, headings, strict=True):
+        words = {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", cell)}
+        if heading is None and words & _TELLING_WORDS:
+            raise ValueError(
+                f"the column {cell[:40]!r} is not understood: put what it says into start, end, "
+                "limit_mw or drop_mw, and remove it"
+            )
 
 
 def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, datetime | None]:
@@ -126,21 +149,32 @@ def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, d
     if "start" not in cells:
         raise ValueError("the start is empty")
     zone = UTC if any(heading.unit == "UTC" for heading in given) else zone
-    start = read_moment(cells["start"], zone, read_day(cells["date"]) if "date" in cells else None)
+    day = read_day(cells["date"]) if "date" in cells and not has_day(cells["start"]) else None
+    start = read_moment(cells["start"], zone, day)
     if "end" not in cells:
         return start.astimezone(UTC), None
-    end = read_moment(cells["end"], zone or start.tzinfo, start.date())
-    if end.timestamp() <= start.timestamp() and not has_day(cells["end"]):  # It is past midnight.
-        end = read_moment(cells["end"], zone or start.tzinfo, start.date() + timedelta(days=1))
-    return start.astimezone(UTC), end.astimezone(UTC)
+    if has_zone(cells["start"]) and not has_zone(cells["end"]):
+        raise ValueError("the start has a time zone or an offset, so give the end one too")
+    return start.astimezone(UTC), _end(cells["end"], zone, start).astimezone(UTC)
 
 
-def _amounts_mw(given: dict[_Heading, str], delimiter: str) -> dict[str, float]:
+def _end(text: str, zone: tzinfo | None, start: datetime) -> datetime:
+    """A time of day that is not after the start is the next day's, unless it looks like a slip."""
+    end = read_moment(text, zone, start.date())
+    if has_day(text) or end.timestamp() > start.timestamp():
+        return end
+    end = read_moment(text, zone, start.date() + timedelta(days=1))
+    if end.time() != time() and end - start > LONGEST_NIGHT:
+        raise ValueError(f"the end, {text}, is not after the start: give its date if it is meant")
+    return end
+
+
+def _amounts_mw(given: dict[_Heading, str], marks: str) -> dict[str, float]:
     cells = {heading: cell for heading, cell in given.items() if heading.column in _AMOUNTS}
     if all(heading.column == "baseline" for heading in cells):
         raise ValueError("the row has no limit or drop: write `none` if it asks for nothing")
     amounts_mw = {
-        heading.column: _megawatts(cell, heading.unit, delimiter)
+        heading.column: _megawatts(cell, heading.unit, marks)
         for heading, cell in cells.items()
         if cell.lower() not in FREE
     }
@@ -149,11 +183,11 @@ def _amounts_mw(given: dict[_Heading, str], delimiter: str) -> dict[str, float]:
     return {column: mw for column, mw in amounts_mw.items() if mw}
 
 
-def _megawatts(cell: str, unit: str, delimiter: str) -> float:
-    """Where semicolons part the cells, either mark may be the decimal one."""
+def _megawatts(cell: str, unit: str, marks: str) -> float:
+    """`marks` matches those that could mark thousands."""
     if (found := _NUMBER.fullmatch(cell)) is None or len(cell) > quantities.MAX_LENGTH:
         raise ValueError(f"{cell[:40]!r} is not a power: write it like 32.5 or 32.5 MW")
-    number, marks = found["number"], "[.,]" if delimiter == ";" else ","
+    number = found["number"]
     if re.fullmatch(rf"[1-9]\d?\d?{marks}\d\d\d|.*[.,].*[.,].*", number):
         raise ValueError(
             f"{cell!r} could have a mark for thousands: leave it out, or end the decimals with 0"
@@ -164,16 +198,15 @@ def _megawatts(cell: str, unit: str, delimiter: str) -> float:
 
 
 def _ends(path: Path, rows: list[_SheetRow]) -> list[datetime]:
-    """A row with no end lasts until the next. The last is as long as the others, if they agree."""
+    """In a sheet with no ends, a row lasts until the next. So its last row must ask for nothing."""
     ends = []
     for row, following in pairwise(rows):
         if following.start == row.start or following.start < (row.end or row.start):
             raise SiteFileError(path, following.line, f"it overlaps the row on line {row.line}")
         ends.append(row.end or following.start)
-    lengths = {end - row.start for row, end in zip(rows, ends, strict=False)}
     for last in rows[-1:]:
-        asks = last.amounts_mw.keys() - {"baseline"}
-        if asks and last.end is None and len(lengths) != 1:
-            raise SiteFileError(path, last.line, "nothing says when this row ends: give its end")
-        ends.append(last.end or last.start + max(lengths, default=timedelta()))
+        if last.asks and last.end is None:
+            cause = "nothing says when this row ends: add a column `end`, or a last row of `none`"
+            raise SiteFileError(path, last.line, cause)
+        ends.append(last.end or last.start)
     return ends

@@ -60,6 +60,11 @@ def read_moment(text: str, zone: tzinfo | None, day: date | None = None) -> date
     return wall.replace(tzinfo=zone)
 
 
+def has_zone(text: str) -> bool:
+    found = _MOMENT.fullmatch(" ".join(text[:MAX_LENGTH].split()))
+    return bool(found and (found["utc"] or found["offset"]))
+
+
 def has_day(text: str) -> bool:
     return re.match(r"\d\d?:", text) is None
 

@@ -55,6 +55,8 @@ class Limit:
     """How much of its window lies in the parts before it, and in those after it."""
     ordered_w: float | None = None
     """A lower level that the site tries to reach. Only `target_w` is promised."""
+    ordered_due: LeaseTime | None = None
+    """When that level is to be reached, if later than `due`."""
     promised: bool = True
     """False for the copy through which the governor pursues `ordered_w`."""
     moving: bool = False
@@ -63,6 +65,10 @@ class Limit:
     @property
     def kind(self) -> PromiseKind:
         return "standing limit" if self.moving else "reserve" if self.standing else "event"
+
+    @property
+    def lowest_due(self) -> LeaseTime:
+        return self.due if self.ordered_due is None else max(self.ordered_due, self.due)
 
     @property
     def lowest_w(self) -> float:
@@ -98,9 +104,15 @@ def with_pursuits(limits: list[Limit]) -> list[Limit]:
         governed.append(limit)
         if limit.lowest_w < limit.target_w:
             governed.append(
-                replace(limit, target_w=limit.lowest_w, part=~limit.part, promised=False)
+                replace(
+                    limit,
+                    target_w=limit.lowest_w,
+                    due=limit.lowest_due,
+                    part=~limit.part,
+                    promised=False,
+                )
             )
-    return governed
+    return sorted(governed, key=lambda each: each.due) if len(governed) > len(limits) else limits
 
 
 def binding(limits: list[Limit], now: LeaseTime) -> list[Limit]:

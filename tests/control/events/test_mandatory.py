@@ -82,3 +82,15 @@ def test_a_preview_gives_the_promise_and_the_cost_of_all_that_would_be_given():
     preview = live.ask(api.PreviewEvent(request))
     assert (preview.accepted, preview.feasible_mw, preview.ordered_mw) == (True, 0, 0.001)
     assert preview.work_lost > 0.7
+
+
+@pytest.mark.parametrize(("deadline_s", "notice_s"), [(1, 0), (3, 0), (10, -9.5)])
+def test_a_hasty_one_beside_a_reserve_is_met_as_soon_as_caps_allow(deadline_s, notice_s):
+    live = LiveSite()
+    level_mw, calendar = 0.8 * live.power_mw(), live.world.calendar
+    live.ask(api.BookReserve(ReserveRequest("r", 0.004, calendar(1), calendar(300), 20, 10)))
+    live.wait(12)
+    live.event("order", deadline_s, 60, notice_s, limit_mw=level_mw, mandatory=True)
+    live.wait(6)
+    assert 0.9 * level_mw < live.power_mw() <= level_mw
+    assert not live.status().at_risk

@@ -5,6 +5,7 @@ Below that the site gives all that it can without breaking a promise that it has
 
 from bisect import bisect_left
 from dataclasses import replace
+from datetime import timedelta
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from wattlease.control.power import gate
 from wattlease.control.power.admission import harm
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.standby import least_warning_s
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
 from wattlease.model.spoken import watts
@@ -47,9 +49,19 @@ def spare_other_promises(event: EventRecord, limit: Limit, agenda: Agenda) -> No
         )
 
     with_firm_part = agenda.of([*agenda.limits, replace(limit, ordered_w=None)])
+    claims = agenda.standby.claims
+    if claims and (any(x.is_near(agenda.now) for x in claims) or objection(limit.lowest_w)):
+        limit = _unhurried(event, limit, agenda)
     if other := objection(limit.lowest_w):
         levels_w = np.linspace(limit.lowest_w, limit.target_w, LEVELS).tolist()
         lowest = bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))
         event.pursued_w = level_w = levels_w[lowest]
         held_back = f"it is taken no lower than {watts(level_w)}, since {harm(other, '')}"
         event.reason = f"{event.reason}; {held_back}"
+
+
+def _unhurried(event: EventRecord, limit: Limit, agenda: Agenda) -> Limit:
+    """With time for caps to settle. A quicker fall may pause every job, and leave no reserve."""
+    warning_s = least_warning_s(agenda.floor_cache.snapshot.inventory) + gate.SAME_S
+    event.pursued_by = (event.asked_at or event.start) + timedelta(seconds=warning_s)
+    return replace(limit, ordered_due=agenda.now + warning_s)
