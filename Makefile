@@ -11,7 +11,8 @@ NATIVE = native/pyproject.toml native/setup.py native/wattlease_native.c
 # environment goes without it, so that the tests run on both back ends.
 TRY_NATIVE = rm -rf $(VENV)/native && mkdir $(VENV)/native && cp $(NATIVE) $(VENV)/native \
 	&& $(BIN)/pip install -q --disable-pip-version-check $(abspath $(VENV))/native >$(VENV)/native.log 2>&1 \
-	|| echo "Going on without the optional native module. $(VENV)/native.log says why."
+	&& $(BIN)/python -c "import sys, wattlease.transport.sealing as it; sys.exit(it.WHY_NOT_NATIVE)" 2>>$(VENV)/native.log \
+	|| $(if $(NATIVE_REQUIRED),{ cat $(VENV)/native.log; false; },echo "Going on without the optional native module. $(VENV)/native.log says why.")
 
 # The tests run side by side, so numpy's own threads would only take their cores.
 test test-lowest test-all: export OPENBLAS_NUM_THREADS = 1
