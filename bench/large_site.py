@@ -3,7 +3,7 @@
 python bench/large_site.py [--scenario gigawatt] [--scale 1]
 
 Arrays stand in for the relays, agents and stores, behind real links. The site starts cold. With the
-page open, it then keeps an event, loses its leader, recovers, has its site file changed, and has
+page open, it then keeps an event as its leader is killed, recovers, has its site changed, and has
 its controllers restarted one at a time. That takes about four minutes, and six cores.
 """
 
@@ -207,15 +207,17 @@ def is_whole(status):
 
 async def keep_event(campus):
     table, power_w = campus.table, campus.floor.power_w
-    async with campus.phase("an event"):
+    leader = leader_of(await campus.client.status())
+    async with campus.phase("an event", elections=1):
         before_w, began = power_w.value, clock.now()
         request = api.EventRequest("e", DEADLINE_S, HOLD_S, DROP_SHARE * before_w / 1e6)
         event = await campus.client.submit_event(request)
         table.add("an event: request to answer", clock.now() - began, "ms")
+        campus.processes[leader].kill()
         await asyncio.sleep(DEADLINE_S + HOLD_S - 1 - (clock.now() - began))
         kept = power_w.value <= (event.target_mw or 0) * 1e6 * (1 + TARGET_SLACK)
         table.require(kept, f"the event was refused or missed: {event.reason}")
-    await kill_leader(campus)
+    await asyncio.to_thread(campus.start, leader)
     async with campus.phase("recovery"):
         await campus.until(lambda _: power_w.value > BACK_SHARE * before_w)
     expired = campus.floor.expired_raises.value / max(campus.floor.raises.value, 1)
@@ -232,15 +234,6 @@ async def change_site(campus):
         campus.table.require(plan.applied, f"the change was refused: {plan.refusals}")
         await campus.until(is_whole)
         await asyncio.sleep(3)
-
-
-async def kill_leader(campus):
-    leader = leader_of(await campus.client.status())
-    async with campus.phase("a failover", elections=1):
-        campus.processes[leader].kill()
-        await asyncio.sleep(3)
-        await asyncio.to_thread(campus.start, leader)
-        await campus.until(is_whole)
 
 
 async def restart_in_turn(campus):

@@ -37,6 +37,20 @@ def test_a_leader_outlasts_the_longest_step_and_no_lease_lapses():
     assert lapses_on(site) == lapses
 
 
+def test_a_leader_outlasts_long_steps_in_a_row_like_the_first_of_a_large_sites_term():
+    site, rng = Simulated(), Random(1)
+    controller, term = site.leader, site.leader.core.node.term
+    leader, sample = controller.core.leader, controller.core.leader.sample
+
+    def slow_sample(*given, **named):
+        sample(*given, **named)
+        controller.compute(rng.uniform(0.1, 1.2))
+
+    leader.sample = slow_sample
+    site.world.run_for(60)
+    assert site.leader.core.node.term == term
+
+
 def test_no_lease_lapses_while_a_leader_that_never_ends_its_step_is_replaced():
     site = Simulated()
     hung, lapses = site.leader, lapses_on(site)

@@ -95,6 +95,33 @@ async def test_a_relay_keeps_the_link_of_a_controller_that_is_in_a_long_step():
 
 
 @on_loop
+async def test_a_link_comes_up_though_each_turn_of_its_handshake_takes_most_of_a_second():
+    (address,) = free_addresses(1)
+    controller, store = end(RINGS["c0"], {"store": Digest}), end(RINGS["s0"], {"controller": Grant})
+    accept = controller._accept
+
+    def accept_slowly():
+        connection = accept()
+        read = connection._read
+
+        def read_late(data):
+            for _ in range(SILENT_BEATS - 1):
+                store._beat()
+                store._timer.cancel()
+            read(data)
+
+        connection._read = read_late
+        return connection
+
+    controller._accept = accept_slowly
+    store._timer.cancel()
+    with closing(controller), closing(store):
+        await controller.listen(address)
+        store.dial({Peer("controller", "c0"): address})
+        await until(lambda: store.connected("c0"))
+
+
+@on_loop
 async def test_a_cut_is_noticed_at_both_ends_and_mends():
     gate = Switch()
     async with linked(gate) as (controller, relay, _):

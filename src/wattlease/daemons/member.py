@@ -62,6 +62,8 @@ ADOPT_S = 0.1
 CHECK_S = 1.0
 SLOW_STEP_S = 0.1
 """A step that takes longer is logged, since every request waits for it."""
+VERY_SLOW_STEP_S = 0.4
+"""Each of these is logged, where the others are only now and then."""
 THREAD_TURN_S = 0.0005
 """The log's thread takes the interpreter back after each call to SQLite; by default in 5 ms."""
 
@@ -265,7 +267,8 @@ class MemberDaemon(ABC, Generic[Core]):
         node = self._replica.node
         self._pulses.follow(node.leader, node.term)
         if (took_s := clock.now() - began) > SLOW_STEP_S:
-            self.log.rarely("slow_step", step=step, took_s=round(took_s, 3))
+            log = self.log if took_s > VERY_SLOW_STEP_S else self.log.rarely
+            log("slow_step", step=step, took_s=round(took_s, 3))
 
     def _fail(self, error: Exception) -> None:
         self._open = False

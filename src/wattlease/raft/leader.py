@@ -16,6 +16,8 @@ from wattlease.raft.rules import majority
 
 Level = TypeVar("Level", int, float)
 
+STALL_HEARTBEATS = 2
+"""A member that wakes this many periods late has been stalled."""
 READ_GAP = 0.1
 """Heartbeats for reads are this share of a period apart, so that many reads share one."""
 
@@ -40,6 +42,8 @@ class RaftLeader:
         self._heartbeat_due = self._news = True
         self.heartbeat_at = local.now + local.heartbeat_s
         self.quorum_sent_at = self._read_round_at = -inf
+        self.woke_at = -inf
+        """When it last found that it had been too busy to send its heartbeats."""
         self.joining: Joining | None = None
         self._track_members()
         self.first_index = self._append()
@@ -55,6 +59,8 @@ class RaftLeader:
 
     def tick(self) -> None:
         now = self._local.now
+        if now > self.heartbeat_at + STALL_HEARTBEATS * self._local.heartbeat_s:
+            self.woke_at = now
         if now >= self.heartbeat_at:
             self._heartbeat_due = True
             if self._reads:

@@ -38,6 +38,10 @@ UNFIT_DELAY_S = 2.0
 STARVED_S = 0.4
 """A request goes before a round that is due once none has had a turn for this long."""
 
+LONG_WORK_S, BREATH_S = 0.25, 0.15
+"""After work that took the first, the leader does none of its own for the second. Otherwise late
+rounds would follow each other with no time between for a heartbeat or a handshake."""
+
 
 class TermLeader(Protocol):
     """The part of a service that decides, which lives for one term."""
@@ -108,6 +112,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._served: Lane | None = None
         self._served_at = self._idle_at = LONG_AGO
         """When a lane last had a turn, and when no request was last being kept waiting."""
+        self._rested_at = LONG_AGO
         self._fault: str | None = None
         self._snapshot_bytes = self._logged_bytes = 0
         self._compacting: tuple[CommonState, int] | None = None
@@ -190,7 +195,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
 
     @property
     def _due_at(self) -> LeaseTime:
-        return self.leader.wake_at if self.leader else self._failures.retry_at
+        return max(self.leader.wake_at, self._rested_at) if self.leader else self._failures.retry_at
 
     @property
     def _unfit(self) -> bool:
@@ -233,6 +238,8 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         if self._served is not None:
             self._requests.backlog.charge(self._served, now - self._served_at, self._served_at)
             self._served = None
+        elif now > self._now + LONG_WORK_S:
+            self._rested_at = now + BREATH_S
 
     def receive(self, sender: str, message: Message | wire.BetweenReplicas, now: LeaseTime) -> None:
         self._now = now
