@@ -70,6 +70,8 @@ For 45 s after a raise or a change of leader, a reading that has not moved from 
 
 In stored plan 183 a new job saved throughout a baseline, so it was never read, and both the write and what its first guess lacked seemed to have gone. A write is now left out of the stored sum, as a fetch is, and the reading less the write is a lower bound.
 
+In seed 41 a meter still showed a write after its save had ended, and the figure jumped to that one reading. It now jumps only to the reading less a write, and follows the rest smoothly.
+
 **A stale baseline.** With one sample a second, an offer's baseline was 2% off just after a gang started. Each round now takes a sample while a step lies in a free scope's ten seconds.
 
 **Two reports whose means were 4 to 5% off** were traced in their records, sample by sample. In one, a gang of two started in a hall of six, and the leader heard of it a second later, in a window of 10.5 s.

@@ -1,10 +1,15 @@
 """What a meter only seems to show is neither load nor a fall in load."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.load.readings import after_readings
+from wattlease.control.load.rows import restored
+from wattlease.ledger.loads import LoadRows
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
@@ -82,6 +87,19 @@ def test_a_job_that_was_given_up_on_a_silent_server_is_a_fall_from_a_baseline_th
     live.wait(15)
     assert live.leader.history.baseline_w(-1) > 19 * WORK.busy_w + 3 * GPU.idle_w
     assert live.load_w() < 1.005 * (19 * WORK.busy_w + GPU.idle_w)
+
+
+def test_a_write_that_a_meter_still_shows_after_a_save_is_not_taken_at_once_for_load():
+    live = LiveSite(8)
+    live.wait(12)
+    snapshot, held = live.snapshot(), live.leader.history.held
+    table = restored(LoadRows(), snapshot, live.leader.ledger.state.jobs)
+    table = after_readings(table, snapshot, held, 1.0)
+    # It may be at an old cap, so that its reading is only a lower bound.
+    writing = dataclasses.replace(snapshot, estimate_w=snapshot.estimate_w + GPU.checkpoint_w)
+    table = dataclasses.replace(table, restrained_w=writing.estimate_w)
+    rises_w = after_readings(table, writing, held, 1.0).load_w - table.load_w
+    assert rises_w.max() < GPU.checkpoint_w / 2
 
 
 @pytest.mark.parametrize("drop_kw", [6, 11])

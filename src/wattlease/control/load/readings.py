@@ -69,7 +69,9 @@ def after_readings(
     load_w = load_w + (allowed_w - load_w) * -float(np.expm1(-elapsed_s / SMOOTHING_S))
     if afresh.any():
         load_w = select(afresh, _first_figures_w(snapshot, low_w, shown_w, high_w), load_w)
-    load_w[outgrown] = low_w[outgrown]
+    # A meter still shows a write just after a save, so one reading proves only the rest.
+    proved_w = low_w[outgrown] - snapshot.inventory.checkpoint_w[outgrown]
+    load_w[outgrown] = np.maximum(load_w[outgrown], proved_w)
     # One that is right at its cap, or has never been let run, wants more than it has shown.
     stifled = outgrown & (snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w)
     stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
