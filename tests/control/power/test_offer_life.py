@@ -101,6 +101,18 @@ def test_an_offer_waits_for_caps_that_were_ignored_to_be_tried_again():
     live.assert_kept(event)
 
 
+def test_an_offer_to_book_ahead_outlasts_the_check_of_a_cap_that_has_just_been_set():
+    """Such an event is not confirmed, so it cannot wait for the cap to be tried again."""
+    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
+    live.cluster.plant.physics.stuck[0] = True
+    assert live.event("first", 10, drop_mw=0.02).result == "accepted"
+    live.wait(1.5)
+    offer_mw = live.event("?", 10, notice_s=10, drop_mw=99).feasible_mw
+    live.wait(1.5)
+    assert live.snapshot().draws.capless[0]
+    assert live.event("e", 10, notice_s=10, drop_mw=offer_mw).result == "accepted"
+
+
 def test_an_offer_is_refused_once_more_caps_are_stuck_than_the_budget_allows():
     _, event = offer_taken_as_caps_fail(mended_after_s=None)
     assert event.result == "refused"

@@ -6,13 +6,13 @@ whole of it. On a small one a single stuck cap is far more than the mean, so a s
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from math import exp
+from math import ceil, exp, sqrt
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
-from wattlease.control.bounds.allowances import chance_cover_w
+from wattlease.control.bounds.allowances import SIGMAS, chance_cover_w
 from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import Scopes
@@ -100,6 +100,11 @@ def deviations_w(risks: Sequence[CapRisk], scope: int) -> float:
     """The commonest question, which needs only two of the sums."""
     plain_w = sum(risk.beyond_w[scope] for risk in risks)
     return RiskSums(plain_w, sum(risk.variance[scope] for risk in risks)).deviations_w
+
+
+def likely_failures(mean: float) -> int:
+    """The most failures that are not rare, where so many are expected."""
+    return _most_failures(mean) if mean < MANY else ceil(mean + SIGMAS * sqrt(mean))
 
 
 def _most_failures(mean: float) -> int:

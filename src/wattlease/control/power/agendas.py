@@ -2,7 +2,10 @@
 
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from wattlease.control.arrays import Mask
+from wattlease.control.bounds.failed_caps import likely_failures
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.arrivals import Arrivals
@@ -12,6 +15,7 @@ from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import Rates
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.draws import failed_cap_chance
 from wattlease.model.leases import Phase
 
 USABLE_BANDWIDTH = 0.7
@@ -80,15 +84,24 @@ class AgendaSource:
 
 
 def _on_trial(snapshot: SiteSnapshot) -> Mask:
-    """The servers whose new caps are about to be checked, and are slow or may be.
+    """The servers whose new caps are about to be checked, and which an offer takes to fail.
 
-    An agent goes by the rated time, so it reports every slower cap as failed for a while.
+    An agent goes by the rated time, so it reports every slower cap as failed for a while. Of the
+    others, as many count as may well fail by chance: those that would raise a floor the most.
     """
     inventory = snapshot.inventory
     slow = inventory.untimed | (snapshot.ratings.cap_settle_s > inventory.site.ratings.cap_settle_s)
     unproved = snapshot.envelope.changes.proved_cap_w > snapshot.cap_w
     biting = snapshot.has_job & snapshot.run & (snapshot.cap_w < snapshot.draws.low_w)
-    return slow & biting & unproved & ~snapshot.verified
+    tried = biting & unproved & ~snapshot.verified
+    failing, others = tried & slow, np.flatnonzero(tried & ~slow & ~snapshot.draws.capless)
+    if len(others):
+        draws, chance = snapshot.draws, float(failed_cap_chance(snapshot.ratings, 0.0))
+        runs = np.where(snapshot.allocations.pausable, draws.running_share, 1.0)
+        cost_w = ((draws.high_w - inventory.min_cap_w) * runs)[others]
+        worst = np.argsort(-cost_w, kind="stable")[: likely_failures(chance * (cost_w > 0).sum())]
+        failing[others[worst[cost_w[worst] > 0]]] = True
+    return failing
 
 
 def _storage_busy_s(snapshot: SiteSnapshot) -> float:
