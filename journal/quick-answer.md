@@ -25,7 +25,7 @@ So a third is the leader's work before any order leaves, and over half is the tr
 | Keep a ladder in the relays, and send one small trigger | It would save the 3 ms of tables, for a second protocol with its own rules for voiding. Not built |
 | Admit from what the last round worked out | The answer would rest on a view up to a round old, with another deadline. Each scope and length of window would need its own |
 | Do less before the orders | Chosen: no prices and no sample. It serves every urgent event, whatever else is promised |
-| Send pauses from a ready ladder, and judge while they travel | Chosen too. The trip takes longer than the judging, so that costs nothing, and there is still only one way to admit an event |
+| Send pauses from a ready ladder, and judge while they travel | Chosen too. The judging hides behind the trip, and there is still only one way to admit an event |
 
 | each change alone | the leader's CPU until its first orders have left, with arrays for servers, on a busy machine |
 | --- | --- |
@@ -39,6 +39,16 @@ The ladder costs 10 ms every 1.4 s at 12,000 servers, which is 0.7% of a core. I
 every second will seldom have one standing, and then gets the first shot. Sites of under 2,000 servers keep none.
 
 A round that falls due while an answer waits is put off by up to 50 ms. I did not time that by itself.
+
+## End to end
+
+On the same 32 cores, with the relays' own changes too, the first shot alone gave medians of 62 and 65 ms, of six events each. In another run every second event had a head start: 88, 56, 57, 51 and 51 ms with it,
+and 176, 151, 83, 72 and 67 without. That run's host was busy at first. The ladder also needs about half as many orders for the same drop (2,043 against 3,802); I did not trace why.
+
+With the head start, the relays have their tables at 7 ms. The leader is judging until 25 ms, and has its sum ready at 40. The answers cover the target at 48, and the commit and the reply take 8.
+So the leader and the trip now take about as long as each other, and the target of half the first version's time is missed. The next steps are to keep the sum's terms with the ladder, and to skip the first shot where the ladder was enough.
+
+My first two benchmarks of the head start and of the failover measured neither. They asked again 2 to 4 s after a cancel, when the site was not yet at rest.
 
 ## After a failover
 

@@ -1,6 +1,6 @@
 """Pausing jobs for an urgent event before it has been judged.
 
-To look at the site, admit an event and choose its pauses takes longer than a trip to the servers.
+To look at the site, admit an event and choose its pauses takes as long as a trip to the servers.
 So while the site is at rest, the leader keeps its one-second offer and a ladder ready: the same
 ladder that reserves use. A request within that offer is then a look-up, and its pauses leave at
 once. It is judged in the usual way while they travel, so no answer rests on what was kept.
