@@ -23,7 +23,7 @@ LOAD = {"virtual": 1, "realtime": 0.75, "cluster": 0.75}
 OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
 """It has one core more, since it runs simulations beside tests in real time."""
-PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus")
+PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus", "mosquitto")
 
 BATCH_S = 45
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
