@@ -1,13 +1,13 @@
 """`wattlease openadr`."""
 
-from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from wattlease.cli.adapters import require_extra, run_until_stopped
 from wattlease.cli.connection import ConfigOption, read_profile
-from wattlease.cli.terminal import Exit, fail
+from wattlease.cli.terminal import fail
 
 
 def command(
@@ -15,10 +15,8 @@ def command(
     config: ConfigOption = None,
 ) -> None:
     """Take events from an OpenADR 2.0b server, until stopped. Needs a grid token."""
-    if find_spec("openleadr") is None:
-        fail("this needs openleadr: pip install 'wattlease[openadr]'", Exit.FAILED)
+    require_extra("openadr", "openleadr")
 
-    import asyncio
     import logging
     import warnings
 
@@ -31,7 +29,6 @@ def command(
     from wattlease.client.asynchronous import AsyncClient
     from wattlease.config import fleet_file, sitefile
     from wattlease.system.logs import Log
-    from wattlease.system.service import run_service, start_task
 
     try:
         site = fleet_file.load(site_file) or sitefile.load(site_file, {"openadr": settings.read})
@@ -45,15 +42,6 @@ def command(
     except (OSError, ValueError) as error:
         fail(str(error))
     log = Log("openadr")
-    log.capture_logging()
     # It sets itself to log every sample of every report.
     logging.getLogger("openleadr").setLevel(logging.WARNING)
-
-    async def main(stop: asyncio.Event) -> None:
-        async with client:
-            task = start_task(adapter.OpenAdrAdapter(site, table, client, log).run())
-            await stop.wait()
-            task.cancel()
-            await asyncio.wait([task])
-
-    run_service(log, main)
+    run_until_stopped(adapter.OpenAdrAdapter(site, table, client, log).run, client, log)

@@ -42,6 +42,7 @@ def load_cluster(path: Path) -> "Site":
 
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
+    from wattlease.adapters.dsx import settings as dsx_settings
     from wattlease.adapters.kubernetes.settings import kubernetes_settings
     from wattlease.adapters.openadr import settings as openadr_settings
     from wattlease.adapters.slurm.rules import slurm_settings
@@ -52,6 +53,7 @@ def load_site(path: Path) -> "Site":
 
     checks: dict[str, sitefile.SectionCheck] = {
         "devices": factory.check,
+        "dsx": dsx_settings.read,
         "jobs": lambda site: job_settings(site.sections),
         "kubernetes": kubernetes_settings,
         "openadr": openadr_settings.read,

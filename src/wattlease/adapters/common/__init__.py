@@ -1,1 +1,2 @@
-"""What every scheduler's adapter does: take turns, register jobs, and count the time they lose."""
+"""What adapters share. A scheduler's takes turns, registers jobs, and counts the time they lose.
+A grid's follows standing limits, over TLS."""

@@ -1,0 +1,1 @@
+"""NVIDIA DSX Flex: load targets arrive over MQTT, and become limits under standing limits."""

@@ -1,0 +1,177 @@
+"""The adapter's loop: take commands, send each feed's limit to the cluster, and report."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+from wattlease.adapters.common.limit_link import LimitLink, LimitReading
+from wattlease.adapters.dsx import messages
+from wattlease.adapters.dsx.breaches import breach_alert, judge_breach
+from wattlease.adapters.dsx.broker import BrokerSession
+from wattlease.adapters.dsx.power_state import FeedRamp, feed_state
+from wattlease.adapters.dsx.settings import DsxSettings
+from wattlease.adapters.dsx.signing import FlexKeys
+from wattlease.adapters.dsx.state_file import FlexState
+from wattlease.adapters.dsx.timeline import FeedTimeline, TargetOrigin
+from wattlease.client.asynchronous import ApiError
+from wattlease.system.logs import Log
+
+TICK_S = 0.1
+"""How often the clock is looked at for a target that starts or ends. A command does not wait."""
+HEARTBEAT_S = 2.0
+LONGEST_CAUSE = 300
+"""In characters. The cause of a refusal can quote the message."""
+
+
+@dataclass(eq=False)
+class DsxAdapter:
+    """To make one raises `OSError` if it cannot keep its state in `folder`."""
+
+    settings: DsxSettings
+    keys: FlexKeys
+    folder: Path
+    broker: BrokerSession
+    link: LimitLink
+    log: Log
+    calendar: Callable[[], float] = time.time
+
+    def __post_init__(self) -> None:
+        tags, kept = self.settings.feeds, FlexState.read(self.folder, self.log)
+        self._timelines = {tag: kept.timelines.get(tag, FeedTimeline()) for tag in tags}
+        self._breaches = {tag: kept.breaches.get(tag) for tag in tags}
+        self._state = FlexState(self._timelines, self._breaches)
+        self._state.write(self.folder)
+        self._ramps = {tag: FeedRamp() for tag in tags}
+        self._wakers = {tag: asyncio.Event() for tag in tags}
+        self._newly_set: set[str] = set()
+        self._reported_s = -math.inf
+
+    async def run(self) -> None:
+        """Runs until it is cancelled. The limits that are in force then stay in force."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.link.run())
+            tasks.create_task(self.broker.run(self.receive))
+            for tag in self.settings.feeds:
+                tasks.create_task(self._follow(tag))
+            while True:
+                await asyncio.sleep(TICK_S)
+                for waker in self._wakers.values():
+                    waker.set()
+                self.report()
+
+    async def _follow(self, tag: str) -> None:
+        while await self._wakers[tag].wait():
+            self._wakers[tag].clear()
+            await self.dispatch(tag)
+
+    def receive(self, topic: str, payload: bytes) -> None:
+        """Takes all of a message or none of it."""
+        now_s = self.calendar()
+        try:
+            command = messages.read_command(topic, payload, self.keys, now_s)
+            ours = {tag: new for tag in self._timelines if (new := command.for_feed(tag))}
+            changed = {
+                tag: self._timelines[tag].taking(new, now_s)
+                for tag, new in ours.items()
+                if self._timelines[tag].is_news(command.origin)
+            }
+        except ValueError as error:
+            self.log("message_refused", topic=topic, why=str(error)[:LONGEST_CAUSE])
+            return
+        if not changed:
+            why = "it is a repeat, or too late" if ours else "it names no feed of dsx.feeds"
+            self.log("message_ignored", id=command.origin.id, why=why)
+            return
+        self._timelines.update(changed)
+        self._save()
+        self.log("message_taken", id=command.origin.id, feeds=list(changed))
+        self._newly_set.update(changed)
+        for tag in changed:
+            self._wakers[tag].set()
+
+    async def dispatch(self, tag: str) -> None:
+        """Sends the limit that the feed's targets call for, unless the cluster has it already."""
+        id = self.settings.feeds[tag]
+        if (reading := self.link.reading(id)) is None:
+            return
+        deadline_s = reading.standing.request.deadline_s
+        timeline = self._caught_up(tag, reading).advanced(self.calendar(), deadline_s)
+        if timeline is not self._timelines[tag]:
+            self._timelines[tag] = timeline
+            self._save()
+        if (limit := timeline.limit) is None or limit.number <= reading.number:
+            return
+        limit_mw = limit.limit_mw if math.isfinite(limit.limit_mw) else None
+        sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
+        try:
+            await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
+        except ApiError as error:
+            self.log.rarely("limit_not_taken", id=id, why=error.message)
+
+    def _caught_up(self, tag: str, reading: LimitReading) -> FeedTimeline:
+        """If our file is lost or old, the cluster has a limit that is newer than all in it."""
+        timeline, latest = self._timelines[tag], reading.latest
+        if latest is None or not timeline.is_behind(reading.number):
+            return timeline
+        self.log("limit_adopted", feed=tag, limit_mw=latest.limit_mw, set_by=latest.set_by)
+        # Our numbers are messages' times, and one more outranks a repeat of that very message.
+        # Another sender's number can be anything, and must not outrank the messages to come.
+        newest_us = round((latest.taken_at.timestamp() + messages.AHEAD_S) * 1e6)
+        time_us = min(reading.number + 1, newest_us)
+        limit_mw = math.inf if latest.limit_mw is None else latest.limit_mw
+        return timeline.adopting(reading.number, limit_mw, time_us, self.calendar())
+
+    def report(self) -> None:
+        """DSX Flex cannot mark a figure as stale, so a feed with no fresh one is left out."""
+        readings = {tag: self.link.reading(id) for tag, id in self.settings.feeds.items()}
+        fresh = {tag: each for tag, each in readings.items() if each and each.is_fresh}
+        if fresh and self.broker.is_connected:
+            self._report_status(fresh)
+            for tag, reading in fresh.items():
+                self._report_breach(tag, reading)
+
+    def _report_status(self, readings: dict[str, LimitReading]) -> None:
+        now_s = self.calendar()
+        events = {
+            tag: "target_set" if tag in self._newly_set else self._ramps[tag].event(reading)
+            for tag, reading in readings.items()
+        }
+        if not any(events.values()) and 0 <= now_s - self._reported_s < HEARTBEAT_S - TICK_S:
+            return
+        self._newly_set -= events.keys()
+        self._reported_s = now_s
+        feeds = {}
+        for tag, reading in readings.items():
+            targets = self._timelines[tag].since(now_s)
+            feeds[tag] = feed_state(targets, reading, self._ramps[tag], events[tag] or "periodic")
+        at = min(reading.at for reading in readings.values())
+        cause = max((x.newest for x in self._timelines.values()), key=lambda x: x.time_us)
+        self._publish(messages.STATUS, {"snapshot_time": at, "feeds": feeds}, cause)
+
+    def _report_breach(self, tag: str, reading: LimitReading) -> None:
+        before = self._breaches[tag]
+        after = judge_breach(before, self._timelines[tag].since(self.calendar())[0], reading)
+        if after != before and (breach := after or before):
+            status = "resolved" if after is None else "escalated" if before else "active"
+            alert = breach_alert(tag, breach, status, reading)
+            self._publish(messages.BREACH, alert, breach.target.origin)
+            self.log(f"breach_{status}", feed=tag, power_mw=reading.power_mw)
+            self._breaches[tag] = after
+            self._save()
+
+    def _publish(
+        self, channel: messages.FlexChannel, data: messages.Json, cause: TargetOrigin
+    ) -> None:
+        agent = self.settings.agent
+        payload = messages.cloud_event(agent, channel, data, cause, self.keys)
+        self.broker.publish(messages.agent_topic(agent, channel), payload, channel.qos)
+
+    def _save(self) -> None:
+        try:
+            self._state.write(self.folder)
+        except OSError as error:  # A full disk must not keep a target from being obeyed.
+            self.log.rarely("state_not_saved", why=str(error))

@@ -1,0 +1,140 @@
+"""A feed's targets over time, and the numbered limit that they call for now. It does no I/O.
+
+At each moment, the target of the newest message that covers that moment rules. "Newest" goes by
+the time in the message, so the order of arrival does not matter. Times are Unix times, and an
+infinite limit is no limit.
+"""
+
+from collections.abc import Sequence
+from itertools import groupby
+from math import inf
+from uuid import UUID
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+MAX_TARGETS = 500
+"""Still to come on one feed. A day of five-minute targets is 288."""
+REMEMBERED = 100
+"""How many of the newest messages are known by their ids. An older one is too late to count."""
+NUMBER_GAP = 1000
+"""Our limits' numbers are at least this far apart. A limit that is set by hand takes the next
+number, so it falls in the gap, and stands until our next."""
+LEAST_TIME_US = 10**15
+"""September 2001. A lower number is a count, such as a limit set by hand has, and not a time."""
+
+
+class TargetOrigin(Struct, frozen=True):
+    """The message that set a target."""
+
+    id: UUID = UUID(int=0)
+    time_us: int = 0
+    correlation_id: UUID = UUID(int=0)
+    traceparent: str | None = None
+    tracestate: str | None = None
+
+
+class LoadTarget(Struct, frozen=True):
+    start_s: float = 0.0
+    end_s: float = inf
+    limit_mw: float = inf
+    origin: TargetOrigin = TargetOrigin()
+    best_effort: bool = False
+
+
+class NumberedLimit(Struct, frozen=True):
+    """It keeps its number for good, so to send it again can never undo a later limit."""
+
+    number: int
+    limit_mw: float
+    sent_s: float
+    newest: TargetOrigin
+    """The newest message when it was made."""
+
+
+class FeedTimeline(Struct, frozen=True):
+    targets: tuple[LoadTarget, ...] = (LoadTarget(),)
+    """In order. Each begins where the one before ends, and the last never ends."""
+    seen: tuple[TargetOrigin, ...] = ()
+    """Oldest first."""
+    limit: NumberedLimit | None = None
+
+    @property
+    def newest(self) -> TargetOrigin:
+        return self.seen[-1] if self.seen else TargetOrigin()
+
+    def since(self, now_s: float) -> list[LoadTarget]:
+        """The target that rules now, and those to come."""
+        present, *later = (target for target in self.targets if target.end_s > now_s)
+        # If the clock has been put back, the first target that is left covers the gap.
+        return [replace(present, start_s=min(present.start_s, now_s)), *later]
+
+    def is_news(self, origin: TargetOrigin) -> bool:
+        if len(self.seen) == REMEMBERED and origin.time_us <= self.seen[0].time_us:
+            return False
+        return all((x.id, x.time_us) != (origin.id, origin.time_us) for x in self.seen)
+
+    def taking(self, new: Sequence[LoadTarget], now_s: float) -> "FeedTimeline":
+        """With the targets of one message. Raises `ValueError` if that makes too many."""
+        if not new or not self.is_news(origin := new[0].origin):
+            return self
+        targets = self.since(now_s)
+        for target in new:
+            targets = _overlaid(targets, target)
+        targets = [target for target in targets if target.end_s > now_s]
+        if sum(target.origin.time_us > 0 for target in targets) > MAX_TARGETS:
+            raise ValueError(f"a feed would have more than {MAX_TARGETS} targets")
+        return replace(self, targets=tuple(targets), seen=self._seen_with(origin))
+
+    def is_behind(self, number: int) -> bool:
+        """Whether the cluster's latest number shows a message of which this has no record."""
+        return number >= (self.limit.number + NUMBER_GAP if self.limit else LEAST_TIME_US)
+
+    def adopting(self, number: int, limit_mw: float, time_us: int, now_s: float) -> "FeedTimeline":
+        """Count the cluster's limit as a target with no end, which no older message can undo."""
+        origin = TargetOrigin(time_us=time_us)
+        target = LoadTarget(min(time_us / 1e6, now_s), inf, limit_mw, origin)
+        targets = tuple(_overlaid(self.since(now_s), target))
+        limit = NumberedLimit(number, limit_mw, now_s, origin)
+        return FeedTimeline(targets, self._seen_with(origin), limit)
+
+    def _seen_with(self, origin: TargetOrigin) -> tuple[TargetOrigin, ...]:
+        return tuple(sorted((*self.seen, origin), key=lambda each: each.time_us)[-REMEMBERED:])
+
+    def advanced(self, now_s: float, deadline_s: float) -> "FeedTimeline":
+        """With a new `limit`, if another is called for or a new message has confirmed this one.
+
+        A lower target is sent one deadline ahead, so that it is met when its interval starts.
+        """
+        targets = tuple(self.since(now_s))
+        near = (x for x in targets if x.start_s <= now_s + deadline_s)
+        target = min(near, key=lambda each: each.limit_mw)
+        last, newest = self.limit, self.newest
+        if not self.seen:
+            return self
+        if last and (last.limit_mw, last.newest) == (target.limit_mw, newest):
+            return self
+        called_s = target.start_s - (deadline_s if target.start_s > now_s else 0.0)
+        sent_s = min(max(called_s, newest.time_us / 1e6), now_s)
+        number = max(newest.time_us, last.number + NUMBER_GAP if last else 0)
+        limit = NumberedLimit(number, target.limit_mw, sent_s, newest)
+        return FeedTimeline(targets, self.seen, limit)
+
+
+def _overlaid(targets: list[LoadTarget], new: LoadTarget) -> list[LoadTarget]:
+    """`new` takes those parts of its interval that no newer message has."""
+
+    def gives_way(old: LoadTarget) -> bool:
+        overlaps = old.start_s < new.end_s and new.start_s < old.end_s
+        return overlaps and old.origin.time_us <= new.origin.time_us
+
+    result: list[LoadTarget] = []
+    for covered, group in groupby(targets, gives_way):
+        run = list(group)
+        if covered:
+            start_s, end_s = max(run[0].start_s, new.start_s), min(run[-1].end_s, new.end_s)
+            middle = replace(new, start_s=start_s, end_s=end_s)
+            parts = (replace(run[0], end_s=start_s), middle, replace(run[-1], start_s=end_s))
+            run = [part for part in parts if part.start_s < part.end_s]
+        result += run
+    return result

@@ -1,0 +1,76 @@
+"""The adapter and a real broker."""
+
+import subprocess
+
+import pytest
+
+from tests.adapters.dsx.bus import Sender, target
+from tests.adapters.limit_fakes import LimitCluster, Lines, certify, running, site_with, until
+from wattlease.adapters.common.limit_link import LimitLink
+from wattlease.adapters.dsx.adapter import DsxAdapter
+from wattlease.adapters.dsx.broker import BrokerSession
+from wattlease.adapters.dsx.settings import read
+from wattlease.adapters.dsx.signing import FlexKeys
+
+pytestmark = [pytest.mark.full, pytest.mark.realtime]
+
+
+def adapter(sender, cluster, lines, state="state"):
+    site, folder, log = site_with(dsx=sender.settings), sender.folder, lines.log
+    table, link = read(site), LimitLink(site, ["site"], cluster, log)
+    keys, broker = FlexKeys(table, folder), BrokerSession(table, folder, log)
+    return running(DsxAdapter(table, keys, folder / state, broker, link, log).run)
+
+
+def test_a_command_waits_at_the_broker_and_a_retained_one_undoes_nothing(tmp_path):
+    sender, cluster = Sender(tmp_path), LimitCluster()
+    with sender.broker(), sender.connected() as publish:
+        publish(sender.command(target(40)), retain=True)
+        with adapter(sender, cluster, Lines()):
+            until(lambda: sender.active_mw() == 40)
+        publish(b"not JSON")
+        publish(sender.command(target(25)))
+        with adapter(sender, cluster, lines := Lines()):
+            until(lambda: sender.active_mw() == 25 and lines.of("message_ignored"))
+            assert lines.of("message_refused")
+        with adapter(sender, cluster, lines := Lines(), state="empty"):
+            until(lambda: lines.of("message_taken") and lines.of("limit_adopted"))
+            publish(sender.command(target(22)))
+            until(lambda: sender.active_mw() == 22)
+    assert cluster.taken == [40, 25, 22]
+
+
+def test_it_waits_for_the_broker_and_subscribes_again_when_that_restarts(tmp_path):
+    sender, cluster, lines = Sender(tmp_path), LimitCluster(), Lines()
+    with adapter(sender, cluster, lines):
+        assert "Refused" in until(lambda: lines.of("broker_not_reached"))[0]["why"]
+        for limit_mw in (30, 25):
+            lines.clear()
+            with sender.broker(), sender.connected() as publish:
+                until(lambda: lines.of("subscribed"))
+                publish(sender.command(target(limit_mw)))
+                until(lambda limit_mw=limit_mw: sender.active_mw() == limit_mw)
+
+
+def test_a_token_is_read_again_for_each_login(tmp_path):
+    sender, lines = Sender(tmp_path), Lines()
+    del sender.settings["cert_file"], sender.settings["key_file"]
+    sender.settings["token_file"] = "token"
+    (tmp_path / "token").touch(0o600)
+    (tmp_path / "token").write_text("expired")
+    words = ["mosquitto_passwd", "-b", "-c", "logins", "oauthtoken", "renewed"]
+    subprocess.run(words, cwd=tmp_path, check=True)
+    with sender.broker("password_file logins"), adapter(sender, LimitCluster(), lines):
+        assert until(lambda: lines.of("broker_refused"))[0]["why"] == "Not authorized"
+        (tmp_path / "token").write_text("renewed\r\n", "utf-8-sig")
+        until(lambda: lines.of("subscribed"))
+
+
+def test_a_broker_of_another_authority_is_not_trusted(tmp_path):
+    sender, lines = Sender(tmp_path), Lines()
+    (tmp_path / "other").mkdir()
+    certify(tmp_path / "other")
+    sender.settings["ca_file"] = "other/ca.pem"
+    with sender.broker(), adapter(sender, LimitCluster(), lines):
+        until(lambda: "CERTIFICATE_VERIFY_FAILED" in str(lines.of("broker_not_reached")))
+    assert not lines.of("subscribed")
