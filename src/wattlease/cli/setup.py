@@ -42,6 +42,7 @@ def load_cluster(path: Path) -> "Site":
 
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
+    from wattlease.adapters.dnp3 import settings as dnp3_settings
     from wattlease.adapters.dsx import settings as dsx_settings
     from wattlease.adapters.kubernetes.settings import kubernetes_settings
     from wattlease.adapters.openadr import settings as openadr_settings
@@ -53,6 +54,7 @@ def load_site(path: Path) -> "Site":
 
     checks: dict[str, sitefile.SectionCheck] = {
         "devices": factory.check,
+        "dnp3": dnp3_settings.read,
         "dsx": dsx_settings.read,
         "jobs": lambda site: job_settings(site.sections),
         "kubernetes": kubernetes_settings,

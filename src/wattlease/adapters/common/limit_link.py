@@ -15,6 +15,8 @@ from wattlease.system.logs import Log
 
 CALL_S = 3.0
 """For one call to the cluster. It covers a failover, and is under a DNP3 master's usual 5 s."""
+MAX_MW = 1e5
+"""The most that the cluster takes as a limit."""
 POLL_S = 0.5
 STALE_S = 2.0
 """Grids ask for a figure every 2 s, so an older one must not pass for a new one."""

@@ -9,14 +9,13 @@ from uuid import UUID, uuid4
 import msgspec
 from msgspec import Meta, Struct
 
+from wattlease.adapters.common.limit_link import MAX_MW
 from wattlease.adapters.dsx.signing import FlexKeys
 from wattlease.adapters.dsx.timeline import MAX_TARGETS, LoadTarget, TargetOrigin
 from wattlease.model.jobs import Name
 from wattlease.model.reserves import Zoned
 
 MAX_BYTES = 256 * 1024
-MAX_MW = 1e5
-"""The most that the cluster takes as a limit."""
 AHEAD_S = 60.0
 """How fast a sender's clock may be. A message from further ahead would outrank all until then."""
 NEVER_S = datetime(9000, 1, 1, tzinfo=UTC).timestamp()

@@ -1,0 +1,93 @@
+"""A DNP3 master and a DSX Flex sender, the two commands, and a real local cluster."""
+
+import math
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from tests.adapters.dnp3.master import LIMIT, ONLINE, POWER, TLS, master
+from tests.adapters.dnp3.station import table
+from tests.adapters.dsx.bus import Sender, target
+from tests.adapters.limit_fakes import until
+from tests.ports import free_port
+from wattlease.config import sitefile
+from wattlease.model.standing import StandingLimitRequest
+from wattlease_lab.backends.local.sandbox import Sandbox, small_scenario
+
+pytestmark = pytest.mark.full
+MAIN = [sys.executable, "-c", "from wattlease.cli.main import main; main()"]
+
+
+def test_each_moves_the_power_and_reads_it_back_through_a_death_and_a_failover(tmp_path):
+    sender, port, site_file = Sender(tmp_path), free_port(), tmp_path / "site.toml"
+    sections = {"dsx": sender.settings, "dnp3": table(port, standing_limits=["scada"], **TLS)}
+
+    @contextmanager
+    def adapters():
+        profile = box.cluster.folders.credentials.profile_file("grid")
+        processes = [
+            subprocess.Popen([*MAIN, *words, site_file, "--config", profile])
+            for words in (["dnp3"], ["dsx", "--state", tmp_path / "state"])
+        ]
+        try:
+            yield processes
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
+
+    def both_read(holds):
+        """The plant's true draw, and what each protocol says of it, in kilowatts."""
+        until(lambda: holds(sum(box.draws_w().values()) / 1e3))
+        until(lambda: holds((read := grid.analogs[POWER])[0]) and read[1] == ONLINE)
+        until(lambda: holds(sender.feed()["calculated_load"]["value"] * 1e3))
+
+    def set_point(limit_kw):
+        """As a master does, it tries again for as long as the cluster cannot answer."""
+        status = until(lambda: {grid.set(limit_kw)} - {"DOWNSTREAM_FAIL"})
+        assert status == {"SUCCESS"}
+        assert box.client.standing_limit("scada").latest.limit_mw == limit_kw / 1e3
+
+    with (
+        Sandbox(small_scenario(), tmp_path / "logs") as box,
+        sender.broker(),
+        sender.connected() as publish,
+        master(port, tmp_path) as grid,
+    ):
+        site_file.write_text(sitefile.dumps(replace(box.cluster.site, sections=sections)))
+        free_kw = sum(box.draws_w().values()) / 1e3
+        first, second, third, fourth = (math.floor(free_kw * x) for x in (0.92, 0.86, 0.8, 0.74))
+        for id in ("site", "scada"):
+            terms = StandingLimitRequest(id, fourth / 1e3, deadline_s=10)
+            assert box.client.book_standing_limit(terms).result == "accepted"
+
+        with adapters():
+            publish(sender.command(target(first, unit="kilowatt")), retain=True)
+            until(lambda: sender.active_mw() == first / 1e3 and POWER in grid.analogs)
+            both_read(lambda power_kw: power_kw <= first)
+            set_point(second)
+            both_read(lambda power_kw: power_kw <= second)
+
+        publish(sender.command(target(third, unit="kilowatt")))
+        until(lambda: not grid.is_open)
+        grid.analogs.clear()
+        with adapters() as processes:
+            until(lambda: grid.analogs.get(LIMIT) == (second, ONLINE))
+            until(lambda: sender.active_mw() == third / 1e3)
+            both_read(lambda power_kw: power_kw <= third)
+
+            box.begin_fault("kill", box.client.status().leader)
+            publish(sender.command(target(None)))
+            set_point(fourth)
+            both_read(lambda power_kw: power_kw <= fourth)
+            until(lambda: box.client.standing_limit("site").latest.limit_mw is None)
+            assert box.client.standing_limit("site").taken == 3
+
+            until(lambda: grid.lift() == "SUCCESS")
+            both_read(lambda power_kw: power_kw > second)
+            for process in processes:
+                process.terminate()
+                assert process.wait(60) == 0
