@@ -8,17 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from functools import cache
+from pathlib import Path
 
 import trustme
 from msgspec.structs import replace
 
 from tests.api.fakes import STANDING, STATUS
 from wattlease.api.errors import ApiError
+from wattlease.config import sitefile
 from wattlease.model.standing import StandingLimitRequest
 from wattlease.model.standing_views import LimitReceipt, LimitView
 from wattlease.system.logs import Log
-from wattlease_lab.backends.local.sandbox import small_scenario
-from wattlease_lab.scenario.genesis import Genesis
 
 FLOOR_MW, DEADLINE_S = 20, 4
 PATIENCE_S = 60
@@ -34,7 +34,7 @@ def until(condition):
 
 @cache
 def _site():
-    return Genesis(small_scenario()).site
+    return sitefile.load(Path(__file__).parents[2] / "examples/site.toml")
 
 
 def site_with(**sections):
