@@ -188,6 +188,12 @@ def test_of_two_messages_with_one_time_the_second_wins_even_if_the_first_comes_a
     assert [agent.gets(each) for each in (first, second, first)] == [40, 25, 25]
 
 
+def test_a_repeat_is_known_by_its_id_though_it_has_a_new_time(agent):
+    id = str(uuid4())
+    agent.sets(target(40), id=id)
+    assert [agent.sets(target(25)), agent.sets(target(40), id=id)] == [25, 25]
+
+
 def test_a_clock_that_is_put_back_revives_no_target_and_delays_none(agent):
     agent.sets(target(25), target(40, end_s=T + 10))
     assert [agent.at(T + 30), agent.at(T + 2)] == [25, 25]

@@ -64,7 +64,7 @@ class MasterListener:
 
     async def _accept(self, loop: asyncio.AbstractEventLoop) -> None:
         connection, (host, *_) = await loop.sock_accept(self._socket)
-        address = ip_address(host.removeprefix("::ffff:"))
+        address = getattr(ip_address(host), "ipv4_mapped", None) or ip_address(host)
         if self._networks and not any(address in network for network in self._networks):
             self._log.rarely("master_refused", address=host, why="it is not in dnp3.masters")
             connection.close()

@@ -72,7 +72,7 @@ class FeedTimeline(Struct, frozen=True):
     def is_news(self, origin: TargetOrigin) -> bool:
         if len(self.seen) == REMEMBERED and origin.time_us <= self.seen[0].time_us:
             return False
-        return all((x.id, x.time_us) != (origin.id, origin.time_us) for x in self.seen)
+        return all(known.id != origin.id for known in self.seen)
 
     def taking(self, new: Sequence[LoadTarget], now_s: float) -> "FeedTimeline":
         """With the targets of one message. Raises `ValueError` if that makes too many."""
