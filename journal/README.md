@@ -165,6 +165,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [shared-servers](shared-servers.md): a job for each shared server, amended as its tenants change.
 - [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
+- [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.
+- [dnp3](dnp3.md): the choice of library; success only after the commit; setpoints that come late.
 - [openadr-servers](openadr-servers.md): when silence cancels an event; registration on other servers.
 
 ## Testing
