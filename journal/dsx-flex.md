@@ -19,7 +19,7 @@ aiomqtt was the first choice of client. Its callback only queues the message, so
 
 ## Numbering
 
-These were worked through on paper, and each one's failure is now a test.
+The first four were ruled out on paper, and never built.
 
 | number | how it fails |
 | --- | --- |

@@ -164,7 +164,8 @@ def test_a_sender_may_have_several_keys_of_either_kind(agent):
 
 
 @pytest.mark.parametrize("disk", ["kept", "lost", "damaged", "old"])
-def test_no_late_or_repeated_message_brings_an_older_limit_back(agent, disk):
+@pytest.mark.parametrize("newest_again", [False, True])
+def test_no_late_or_repeated_message_brings_an_older_limit_back(agent, disk, newest_again):
     first = agent.command(target(40), target(45, T + 100, T + 200), at_s=T)
     late = agent.command(target(50), at_s=T + 0.5)
     agent.gets(first)
@@ -175,7 +176,7 @@ def test_no_late_or_repeated_message_brings_an_older_limit_back(agent, disk):
     elif disk != "kept":
         (agent.state / NAME).write_bytes(old if disk == "old" else old[:-9])
     agent.restart()
-    for payload in (first, late, newest, first):
+    for payload in (first, late, newest if newest_again else late, first):
         agent.gets(payload)
     agent.at(T + 150)
     assert agent.cluster.taken == [40, 25]
