@@ -42,6 +42,17 @@ A leader that is blocked gains nothing from patience, so the pulses' process sto
 Two other timers would have undone it. A peer closed a link after 0.8 to 1 s of silence, and a follower takes a closed link for a death. It now waits 2 s on a link that a controller dialled.
 And a leader resigned if its relays had been unheard for 1.25 s, even if it had not been listening. Both were found by reading, not by a run.
 
+## Long steps in a row
+
+Then `gigawatt` ran on real agents, on virtual machines where the same steps took three times as long. One killed leader was followed by three more elections, and every lease lapsed.
+Every test so far had been of one long step.
+
+| what the logs showed | cause | now |
+| --- | --- | --- |
+| A leader stepped down 3 s into its term, with no rival. | The answers that it read after a step of 0.7 s were to a heartbeat from before it, so its own 0.6 s had run out. | After a stall it waits 0.3 s for a fresh answer, up to 1.5 s more in all. |
+| Reads waited for 2 s. | A round that takes longer than its period is due again at once. | The leader rests for 0.15 s after work of over 0.25 s. With only the first change, a simulated row of such steps still cost a term. |
+| All stores stayed away for 17 s, until the leader resigned for it. | They closed their links after 1 s. A new handshake had 1 s for all its turns, and each turn waited for a round. | Stores wait 2 s, and each turn has its own time. |
+
 ## A site change in pieces
 
 | option | trouble |

@@ -65,3 +65,9 @@ It has to. The last leader may have resumed them just before the cut, and then e
 | log each resume before it is ordered | a commit and a list of servers in every round that raises, to save the work of at most 5% of the servers, only while a cut outlasts a failover |
 
 No promise is broken, and no figure is wrong: status gives the bound and the estimate apart. It is now a stated limit.
+
+## Two more, from the next whole run
+
+- **Seed 37.** An order to save was lost with the relays, and its repeat came 1.2 s after its claim. A repeat to a rank that has not begun now claims again, as a repeated start always did.
+- **Plan 15** passed the limit by 3% with one launch beside the slices. The ripple rose by 834 W more than its shape, which we put down to the servers' clocks. 625 W were allowed for those, as two deviations.
+  That is right for one rise, but each period has dozens, and the errors stay. It is three now.

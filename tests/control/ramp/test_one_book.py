@@ -11,6 +11,8 @@ from tests.control.power.test_ramp import SITE, quiet_book, steepest_w, take
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease import control
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
+from wattlease.model import api
+from wattlease.model.tasks import Save
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -109,3 +111,20 @@ def test_a_gang_that_was_frozen_to_measure_its_stop_comes_back_within_the_limit(
     live.settle(at_least_s=30)
     assert any(froze) and physics.running[gang].all()
     assert steepest_w(live, 0) <= 12_500
+
+
+def test_a_save_that_is_asked_for_again_has_room_for_its_writes_again():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, checkpoint_every_s=1e6),))
+    leader, clock, give = live.leader, live.cluster.leader().clock, live.leader.grants.give
+    booked_w = []
+
+    def lose_saves(server, task):
+        if isinstance(task, Save):
+            booked_w.append(leader.ramp.book.most_ordered_w(clock.read() + 0.5))
+        else:
+            give(server, task)
+
+    leader.grants.give = lose_saves
+    live.ask(api.CheckpointJob(live.cluster.genesis.running[0].id))
+    live.wait(4)
+    assert len(booked_w) > 4 and min(booked_w) >= GPU.checkpoint_w

@@ -144,7 +144,7 @@ class Checkpoints:
             ):
                 self._give_up(attempt, "a job that is leaving goes first", now, rest_s=0.0)
             else:
-                self._go_on(attempt, bool(unfit[attempt.servers[0]]), now)
+                self._go_on(attempt, bool(unfit[attempt.servers[0]]), snapshot)
         self._begin_for_leaving(snapshot, unfit, needed)
         awaiting_room = self._release_forgotten(snapshot)
         if not (parking or awaiting_room or self.urgent(now)):
@@ -300,8 +300,8 @@ class Checkpoints:
             attempt.asked[server], attempt.asked_at = save, now
             self.grants.give(server, save)
 
-    def _go_on(self, attempt: Attempt, unfit: bool, now: LeaseTime) -> None:
-        job = attempt.job
+    def _go_on(self, attempt: Attempt, unfit: bool, snapshot: SiteSnapshot) -> None:
+        job, now = attempt.job, snapshot.now
         if attempt.logged:
             return
         if job.token != attempt.token or job.state not in ("running", "leaving"):
@@ -314,10 +314,19 @@ class Checkpoints:
             self._give_up(attempt, "it took too long", now)
             self._distrust(job)
         elif now - attempt.asked_at > ASK_AGAIN_S:
-            attempt.asked_at = now
-            for server, save in attempt.asked.items():
-                if server not in attempt.saved:
-                    self.grants.give(server, save)
+            self._ask_again(attempt, snapshot)
+
+    def _ask_again(self, attempt: Attempt, snapshot: SiteSnapshot) -> None:
+        """A rank that never got its order begins to write only now, and needs room again."""
+        now = attempt.asked_at = snapshot.now
+        servers = np.array([x for x in attempt.asked if x not in attempt.saved], int)
+        unbegun = snapshot.phase[servers] == Phase.RUNNING.value
+        if len(lost := servers[unbegun]):
+            priority = Priority.PROMISED if attempt.hold else Priority.ORDINARY
+            rise_w = snapshot.checkpoint_rise_w(lost)
+            lost = lost[: self.ramp.claim(Cause.WRITE, lost, rise_w, now, priority)]
+        for server in np.append(servers[~unbegun], lost).tolist():
+            self.grants.give(server, attempt.asked[server])
 
     def _save_s(self, attempt: Attempt) -> float:
         """How long it may take to reach a safe point, and then to send its files."""
