@@ -46,3 +46,9 @@ This was `059bb965`, with [that stall mended](../docs/large-jobs.md), on 134 cor
 The drill failed because too few status reads were answered, and because the rig never killed the second leader: it waited only 0.5 s for each read that would have told it of the acceptance.
 After the first kill, three new leaders in turn lost office, so leases lapsed and the site fell far under its target. That is the fail-safe at work, and it is where the work was lost.
 With arrays for agents and no faults, the same site had shown no election.
+
+## The second whole run
+
+The logs showed three causes. After a step of 0.6 s, a leader gave up on its quorum before it had read the answers that were waiting. Late rounds ran back to back, and starved requests and links.
+Stores closed their links after a second's silence, and could then never finish a handshake with the busy leader. These machines took three times as long over a round as ours, which is why arrays had hidden all three.
+The question for one more run: with those mended, and with the native module, do the extra elections and lapses go?
