@@ -5,7 +5,9 @@ import pytest
 from tests.control.live import LiveSite
 from wattlease.model import api
 from wattlease.model.reserves import ReserveRequest
+from wattlease.model.standing import StandingLimitRequest
 from wattlease.reports.event_report import EventReport
+from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = pytest.mark.slow
 
@@ -94,3 +96,34 @@ def test_a_hasty_one_beside_a_reserve_is_met_as_soon_as_caps_allow(deadline_s, n
     live.wait(6)
     assert 0.9 * level_mw < live.power_mw() <= level_mw
     assert not live.status().at_risk
+
+
+def order_under_a_floor(live, share, then):
+    """Book a standing limit, make another promise, and order all power off."""
+    terms = StandingLimitRequest("feed", share * live.power_mw(), 12)
+    assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
+    other = then()
+    assert other.result == "accepted"
+    live.ask(api.SetLimit("feed", 1, 0.0, mandatory=True))
+    return other
+
+
+@pytest.mark.parametrize("pause", ["default", "freeze"])
+def test_a_limit_under_a_standing_floor_lets_jobs_be_parked_for_an_earlier_promise(pause):
+    live = LiveSite(12, jobs=(JobGroup("work", 12, pause=pause, checkpoint_gb=1),))
+    live.assert_kept(
+        order_under_a_floor(live, 0.92, lambda: live.event("e", 75, 15, limit_mw=0.008))
+    )
+
+
+def test_such_a_limit_spares_a_reserve_only_until_that_is_withdrawn():
+    live = LiveSite()
+    floor_mw, calendar = 0.8 * live.power_mw(), live.world.calendar
+    terms = ReserveRequest("r", 0.02, calendar(1), calendar(300), 2, 10)
+    order_under_a_floor(live, 0.8, lambda: live.ask(api.BookReserve(terms)))
+    live.wait(25)
+    beside_mw = live.power_mw()
+    assert beside_mw < 0.9 * floor_mw and not live.status().at_risk
+    live.ask(api.CancelReserve("r"))
+    live.wait(4)
+    assert live.power_mw() < beside_mw - terms.mw

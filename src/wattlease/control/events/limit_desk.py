@@ -9,8 +9,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.events.bookings import encode
+from wattlease.control.events.mandatory import harmless_under_floor_w
 from wattlease.control.events.standing_limits import StandingLimits
 from wattlease.control.power.bands import shed_s
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -30,6 +31,8 @@ from wattlease.replication.audit import THE_CLUSTER
 from wattlease.replication.calls import BUSY
 
 MAX_UNLOGGED = 100
+SPARE_EVERY_S = 1.0
+"""The load, and so what other promises need, is read this often."""
 HEARING_S = 10.0
 """A new leader listens this long before a default loosens a limit. The sender may have been trying
 all the while, with no leader to hear it."""
@@ -45,6 +48,23 @@ class LimitDesk:
         its = self.bookings
         self._ledger, self._clock, self._decisions = its.ledger, its.clock, its.decisions
         self._commitments, self._unlogged = its.commitments, its.commitments.moving.unlogged
+        self._spared: tuple[LeaseTime, int] = LONG_AGO, 0
+        """When `spare_other_promises` last looked, and the commitments' version then."""
+
+    def spare_other_promises(self, snapshot: SiteSnapshot) -> None:
+        """Before each plan: a limit under its floor is pursued only as far as the gate allows."""
+        commitments, now = self._commitments, snapshot.now
+        moving, (at, version) = commitments.moving, self._spared
+        ordered = {limit.id for limit in moving.limits if limit.ordered_w is not None}
+        fresh = now < at + SPARE_EVERY_S and version == commitments.version
+        if ordered == moving.harmless_w.keys() and (fresh or not ordered):
+            return
+        moving.harmless_w = {name: w for name, w in moving.harmless_w.items() if name in ordered}
+        for band in [each for each in moving.bands if each.id in ordered]:
+            agenda = self.bookings.agendas.current(snapshot)
+            moving.harmless_w[band.id] = harmless_under_floor_w(band, agenda)
+            commitments.follow_standing(now)
+        self._spared = now, commitments.version
 
     def take(self, request: SetLimit, actor: str, reply: Reply, snapshot: SiteSnapshot) -> None:
         record, now = self._standing(request.id, snapshot.now), snapshot.now

@@ -4,6 +4,7 @@ Below that the site gives all that it can without breaking a promise that it has
 """
 
 from bisect import bisect_left
+from collections.abc import Callable
 from dataclasses import replace
 from datetime import timedelta
 
@@ -13,6 +14,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.power import gate
 from wattlease.control.power.admission import harm
 from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.bands import Band
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.standby import least_warning_s
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -53,11 +55,30 @@ def spare_other_promises(event: EventRecord, limit: Limit, agenda: Agenda) -> No
     if claims and (any(x.is_near(agenda.now) for x in claims) or objection(limit.lowest_w)):
         limit = _unhurried(event, limit, agenda)
     if other := objection(limit.lowest_w):
-        levels_w = np.linspace(limit.lowest_w, limit.target_w, LEVELS).tolist()
-        lowest = bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))
-        event.pursued_w = level_w = levels_w[lowest]
+        event.pursued_w = level_w = _harmless_w(objection, limit.lowest_w, limit.target_w)
         held_back = f"it is taken no lower than {watts(level_w)}, since {harm(other, '')}"
         event.reason = f"{event.reason}; {held_back}"
+
+
+def harmless_under_floor_w(band: Band, agenda: Agenda) -> float:
+    """The same for a standing limit: how far under its floor a mandatory limit may be pursued."""
+
+    def taken_to(level_w: float | None) -> Agenda:
+        bands = (
+            replace(x, ordered_w=level_w) if x.id == band.id else x for x in agenda.standby.bands
+        )
+        return agenda.standing(agenda.standby._replace(bands=tuple(bands)))
+
+    def objection(level_w: float) -> Limit | None:
+        return gate.objection(at_floor, taken_to(level_w))
+
+    at_floor = taken_to(None)
+    return _harmless_w(objection, 0.0, band.floor_w) if objection(0.0) else 0.0
+
+
+def _harmless_w(objection: Callable[[float], Limit | None], from_w: float, firm_w: float) -> float:
+    levels_w: list[float] = np.linspace(from_w, firm_w, LEVELS).tolist()
+    return levels_w[bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))]
 
 
 def _unhurried(event: EventRecord, limit: Limit, agenda: Agenda) -> Limit:

@@ -31,8 +31,9 @@ from wattlease.model.schedules import SHORTEST, ScheduleInterval, ScheduleReques
 DEADLINE_S = 10.0
 """An interval's event starts this long before it, which is when shedding usually begins."""
 JUDGING_S = 10.0
-"""A revision takes effect this long and one lead after it arrives. So it is in the log before any
-shedding for it need begin, and no server has to confirm it."""
+NOTICE_S = 24.0
+"""A revision takes effect this long after it arrives, or later if its judging and one lead need it.
+So it is in the log before any shedding for it must begin, and no server has to confirm it."""
 
 
 class _Draft(NamedTuple):
@@ -49,7 +50,8 @@ class ScheduleTrial:
         self.request, self.actor = request, actor
         self.expires_at = snapshot.now + JUDGING_S
         self._asked_at = events.clock.calendar(snapshot.now)
-        self._effective = self._asked_at + timedelta(seconds=JUDGING_S + events.commitments.lead_s)
+        notice_s = max(NOTICE_S, JUDGING_S + events.commitments.lead_s)
+        self._effective = self._asked_at + timedelta(seconds=notice_s)
         self._answers: dict[int, IntervalAnswer] = {}
         self._first: EventRecord | None = None
         """The first interval that counts from the site's own baseline. The others share that."""

@@ -7,7 +7,7 @@ from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import PROMPT_S
-from wattlease.control.power.slots import Need
+from wattlease.control.power.slots import NEAR_S, Need
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 
@@ -27,8 +27,10 @@ class PromisedParking:
         snapshot, now = agenda.floor_cache.snapshot, agenda.now
         inventory = snapshot.inventory
         ends = [x.end for x in self._commitments.near if x.due - agenda.lead_s <= now]
+        moving = self._commitments.moving.limits  # These may last for years.
+        ends += [min(limit.end, now + NEAR_S) for limit in moving]
         self.spared[:] = False
-        if ends and len(agenda.limits) > 1:
+        if ends and len(agenda.limits) + bool(moving) > 1:
             full_w = inventory.total(inventory.peak_w - inventory.idle_w, WHOLE_SITE)
             until = max(ends) + full_w / agenda.floor_cache.rates.ramp_w_per_s
             for slot in agenda.slots:

@@ -37,6 +37,9 @@ class MovingLimits:
     bands: tuple[Band, ...] = ()
     limits: list[Limit] = field(default_factory=list)
     """What is owed now, and each lower step that is to come."""
+    harmless_w: dict[str, float] = field(default_factory=dict)
+    """By standing limit that has a mandatory limit under its floor: the lowest level that breaks no
+    other promise. Until that has been worked out, the floor stands for it."""
     _bands_until: LeaseTime = LONG_AGO
 
     def bookings_changed(self) -> None:
@@ -48,7 +51,9 @@ class MovingLimits:
             return
         live = [x for x in logged.values() if not x.cancelled_at and now < self._end(x)]
         known = {(band.id, band.ordered_w) for band in self.bands}
-        if now >= self._bands_until or not known >= {(x.request.id, _ordered_w(x)) for x in live}:
+        if now >= self._bands_until or not known >= {
+            (x.request.id, self._ordered_w(x)) for x in live
+        }:
             proposed = (x for x in self.proposed if x.request.id not in logged)
             self.bands = tuple(self.band(record, now) for record in (*live, *proposed))
             self._bands_until = min((now + HORIZON_STEP_S, *(x.limit.end for x in self.bands)))
@@ -82,7 +87,7 @@ class MovingLimits:
             0.0,
             scope=scope,
             floor_w=floor_w,
-            ordered_w=_ordered_w(record),
+            ordered_w=self._ordered_w(record),
         )
 
     def _end(self, record: StandingRecord) -> LeaseTime:
@@ -107,14 +112,18 @@ class MovingLimits:
                     due - EARLY_S,
                     band.limit.end,
                     PART,
-                    ordered_w=step.limit_w if step.limit_w < band.floor_w else None,
+                    ordered_w=self._pursued_w(record, step.limit_w),
                     moving=True,
                 )
 
+    def _ordered_w(self, record: StandingRecord) -> float | None:
+        return self._pursued_w(record, record.latest.limit_w) if record.latest else None
 
-def _ordered_w(record: StandingRecord) -> float | None:
-    latest, floor_w = record.latest, record.request.floor_mw * 1e6
-    return latest.limit_w if latest and latest.limit_w < floor_w else None
+    def _pursued_w(self, record: StandingRecord, limit_w: float) -> float | None:
+        """How far the site goes for a limit that is under the floor. None for any other."""
+        if limit_w >= (floor_w := record.request.floor_mw * 1e6):
+            return None
+        return max(limit_w, self.harmless_w.get(record.request.id, floor_w))
 
 
 def is_being_shed_for(limit: Limit, view: SiteSnapshot, now: LeaseTime) -> bool:
