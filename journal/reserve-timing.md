@@ -35,3 +35,9 @@ The leader's word that it is logged is not enough: if every controller died betw
 | throughput lost from the call to the end | 6.3% | 4.8% |
 
 It does nothing for deadlines of 2.5 s or less, such as `droop` has. A failover would not fit in those.
+
+## `called` afterwards
+
+One run on real processes, seed 7003, on a busy machine: accepted in 1.2 s, at its level in 0.36 s, but with a peak of 131% and a settled high of 121%, where an earlier commit had 119% and 104%.
+The first shot gave 125%, power then sank for 2 s as if caps were following the pauses, and it came back at under 0.2 MW a second. Many other changes lie between the two runs, and I did not bisect.
+The reach may play a part, though on 40 simulated servers the offer moves by only 3% between deadlines of 0.32 and 1 s.

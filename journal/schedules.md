@@ -11,7 +11,7 @@
 
 A refusal uses up its revision. Amendments need a list of refused attempts so that a late copy cannot be accepted after its sender was told no. Here the number does that.
 
-A revision takes effect after one lead and 10 s. So no interval is ever shed first and confirmed afterwards, which could not be undone for the whole.
+A revision takes effect after 24 s, or one lead and 10 s if that is more. It first followed the lead alone, and random runs found it 2 s ahead of the manual once the lead was shortened. So no interval is ever shed first and confirmed afterwards, which could not be undone for the whole.
 
 ## Judging without stalling the leader
 
