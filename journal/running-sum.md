@@ -39,4 +39,6 @@ A server whose answer is 0.54 s late counts as silent, and I had let any news of
 A server that is only late now has a forged term too. Until it answers, it also owes the gap that it leaves in the slices. A look that confirms nothing is not repeated for half a round.
 
 With that, the sum refused 2 of 16, and so did the old code beside it. **So the sum does not end those refusals.** The guess behind it was wrong: the leader takes under a tenth of those cores while it waits.
-The rest goes to the relays and to the rig's packed agents.
+The rest goes to the relays and to the rig's packed agents. A last pair, with the first shot and the relays' quicker pushes but no native module, refused 2 of 16 against the old code's 1. Its median answer took 557 ms against 682.
+
+What would end them is to accept just after the deadline, from answers that are dated before it. That changes what an acceptance promises, and was not built.
