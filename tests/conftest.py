@@ -6,6 +6,7 @@ docs/testing.md describes the lanes.
 import json
 import time
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,9 @@ def pytest_configure(config):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
+    if not find_spec("wattlease_native"):
+        config.hook.pytest_deselected(items=[x for x in items if x.get_closest_marker("native")])
+        items[:] = [item for item in items if not item.get_closest_marker("native")]
     if config.option.only_ids:
         wanted = set(json.loads(config.option.only_ids.read_text()))
         items[:] = [item for item in items if item.nodeid in wanted]

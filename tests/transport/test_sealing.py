@@ -17,7 +17,7 @@ from wattlease.transport import sealing, sealing_in_python
 from wattlease.transport.sealing_in_python import MAX_DATAGRAM_BYTES, NONCE_BYTES, TAG_BYTES
 
 NATIVE, PYTHON = sealing.BACK_END, sealing_in_python
-needs_native = pytest.mark.skipif(NATIVE is PYTHON, reason=str(sealing.WHY_NOT_NATIVE))
+needs_native = pytest.mark.native
 EITHER = [pytest.param(PYTHON, id="python"), pytest.param(NATIVE, id="native", marks=needs_native)]
 MUTATIONS = int(os.environ.get("FUZZ_MUTATIONS", 20_000))
 KEY, FORMATS, SOURCE = bytes(range(32)), bytes([4, 5]), ("127.0.0.1", 9)

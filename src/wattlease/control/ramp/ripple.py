@@ -22,8 +22,8 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime
 
-BLUR_SIGMAS = 3.0
-"""For the errors of clocks. A period has dozens of rises, so two deviations are often passed."""
+BLUR_SIGMAS = 4.0
+"""For the errors of clocks. A period has dozens of rises, so three deviations are often passed."""
 STUCK_SIGMAS = 4.0
 MOST_SUSPECTS = 4
 """Only on a small site does one server's pulse decide a moment, and few are silent there."""
