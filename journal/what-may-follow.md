@@ -70,4 +70,4 @@ No promise is broken, and no figure is wrong: status gives the bound and the est
 
 - **Seed 37.** An order to save was lost with the relays, and its repeat came 1.2 s after its claim. A repeat to a rank that has not begun now claims again, as a repeated start always did.
 - **Plan 15** passed the limit by 3% with one launch beside the slices. The ripple rose by 834 W more than its shape, which we put down to the servers' clocks. 625 W were allowed for those, as two deviations.
-  That is right for one rise, but each period has dozens, and the errors stay. In 500 draws of the errors, some rise of the period passed two deviations in 95%, and three still too often. It is four now, as for every other random effect.
+  That is right for one rise, but each period has dozens, and the errors stay. In 500 draws of the errors, some rise of the period passed two deviations in 95%, and three in 39%. It is four now, as for every other random effect.
