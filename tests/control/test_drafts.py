@@ -80,3 +80,14 @@ def test_control_goes_off_and_on_with_one_election_for_each_change_of_the_invent
         live.wait(15)
     assert live.leader.inventory.site.control is None
     assert live.status().term == before.term + 3
+
+
+def test_the_leader_waits_for_followers_that_stall_as_they_take_the_change_up(live):
+    term = live.status().term
+    assert live.apply(ramp_mw_per_s=0.06).applied
+    live.wait(0.5)
+    for controller in live.cluster.controllers:
+        if controller is not live.cluster.leader():
+            controller.compute(1.0)
+    live.wait(8)
+    assert live.status().term == term + 1

@@ -29,8 +29,8 @@ class Walk:
     """One pass, a page at a time, over the jobs that exist as it begins."""
 
     def __init__(self, state: State) -> None:
-        self._state = state
-        self._left = deque(sorted({*state.jobs, *state.unknown_jobs}))
+        self._state, unknown = state, {x for x in state.unknown_jobs if x not in state.jobs}
+        self._left = deque(sorted([*state.jobs, *unknown]))  # They are nearly in order already.
         self._last = state.last_job
         self._next = 1
 

@@ -11,6 +11,8 @@ from wattlease.model.api import ProblemError
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff
 
+TAKE_UP_S = 15.0
+"""Followers have taken up a change by then. A few of its pieces cannot be made short."""
 DRAFT_KEPT_S = 600.0
 """Time for an operator to read a dry run and confirm it. After that the memory is given back."""
 
