@@ -40,6 +40,18 @@ A run of events still keeps its first baseline, less the load that has gone. Tha
 A sliced job that had not been launched was never launched under a limit that binds. Its stop was unknown, so the planner took its slices to run 99% of the time, and valued the launch at 1% of the job.
 It now counts as making no progress.
 
+## Results
+
+| run of `bench/standing.py`, 16 servers | limits | leaders | highest sample | longest overdue checkpoint | controller's memory, middle and last third | unused share |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 hours | 17,993 | 60 | 102.3% | 10.5 s | 2,369 and 2,372 kB | 12.8% |
+| 3 hours, with one leader | 5,393 | 1 | 102.0% | 5.2 s | 2,173 and 2,371 kB | 12.5% |
+
+The second run is too short to show one leader's memory flat. In the first, a store's memory grew from 83 to 93 kB, and the ledger from 224 to 304 kB.
+
+**What it costs.** On `follow` at 600 simulated servers, with a ramp of 0.2 MW/s, work lost went from 7.22% to 7.78% on one seed, and from 6.74% to 6.83% on another. The unused share did not rise.
+With its limits far over the load the two seeds lost 0.56 and 0.04 points more too, so the cost is that of the checkpoints which used to be put off, and not of the turns.
+
 ## Not done
 
 - The servers that an event has switched off stay off while it lasts, although jobs wait for them.
