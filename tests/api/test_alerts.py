@@ -98,3 +98,8 @@ def test_a_store_that_fills_is_named_before_it_is_full(expect):
 def test_servers_that_are_cut_off_raise_an_alert_before_they_are_back(expect):
     series = {'wattlease_servers{site="north",state="silent"}': "0x4 8x5 0x5"}
     expect(series, "WattleaseServersSilent", {"4m": [], "6m": ["north"], "13m": []})
+
+
+def test_a_server_that_stays_stuck_raises_an_alert(expect):
+    series = {'wattlease_servers{site="north",state="stuck"}': "0 1 0x2 1x5 0x5"}
+    expect(series, "WattleaseServersStuck", {"2m": [], "8m": ["north"], "13m": []})

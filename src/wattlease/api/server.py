@@ -14,6 +14,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from wattlease.model.members import waiting_in_words
 from wattlease.api import enrolment, openapi, page
 from wattlease.api.errors import HTTP_STATUS, ApiError, Error
 from wattlease.api.gateway import CALLER, CONFIRMED, GATEWAY, ControllerPort, Gateway, HealthPort
@@ -168,7 +169,8 @@ async def _liveness(health: Callable[[], HealthPort], _: web.Request) -> web.Res
 async def _readiness(health: Callable[[], HealthPort], _: web.Request) -> web.Response:
     now = health()
     if not now.ready:
-        why = now.fault or f"this controller is {now.role}"
+        waiting = waiting_in_words(now.waiting_for) if now.waiting_for else None
+        why = now.fault or waiting or f"this controller is {now.role}"
         raise ApiError("unavailable", f"not ready: {why}")
     return _json({"ready": True, "role": now.role})
 

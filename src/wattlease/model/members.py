@@ -1,5 +1,7 @@
 """What controllers say of themselves, beside the log."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 from wattlease.model.views import SelfCheck
@@ -23,3 +25,8 @@ class Listening(Struct, frozen=True, array_like=True, tag="m.listening"):
     """A controller that is not yet a member, to the others."""
 
     address: str
+
+
+def waiting_in_words(awaited: Iterable[str]) -> str:
+    """A controller that has started does not vote until enough others have vouched for its log."""
+    return f"this controller is recovering, and is waiting to hear from {', '.join(awaited)}"

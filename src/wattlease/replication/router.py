@@ -7,6 +7,7 @@ from functools import partial
 from typing import NamedTuple
 
 from wattlease import raft
+from wattlease.model.members import waiting_in_words
 from wattlease.model import api
 from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
 from wattlease.model.lanes import HANDLING, Handling, Lane
@@ -165,13 +166,17 @@ class RequestRouter:
         self._sweep_at = now + SWEEP_S
         for number, waiting in list(self._waiting.items()):
             if now >= waiting.arrived_at + self._patience_s:
-                why = "the leader has not answered" if self.route else "there is no leader"
-                problem = Problem("unavailable", f"{why}: is a quorum of controllers up?")
-                self._finish(number, problem)
+                self._finish(number, Problem("unavailable", self._why_unanswered()))
             elif waiting.sent_to == self.route and now >= waiting.queued_at + QUEUE_S:
                 self._finish(number, _busy(waiting))
             elif waiting.sent_to != self.route or now - waiting.sent_at > FORWARD_AGAIN_S:
                 self._dispatch(number, waiting, now)
+
+    def _why_unanswered(self) -> str:
+        why = "the leader has not answered" if self.route else "there is no leader"
+        if awaited := self._node.waiting_for:
+            return f"{why}: {waiting_in_words(awaited)}"
+        return f"{why}: is a quorum of controllers up?"
 
     def _due(self, waiting: _Waiting) -> LeaseTime:
         if not isinstance(waiting.request, api.SubmitEvent):

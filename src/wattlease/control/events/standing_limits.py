@@ -112,9 +112,11 @@ class StandingLimits:
         why += f"down to {watts(reach.power_w)}: {reach.limited_by(reach.power_w)}"
         lowest = replace(band, floor_w=reach.power_w)
         floor_w: float | None = reach.power_w
+        remedy = reach.remedy(may_park=False)
         if other := gate.objection(agenda, agenda.claiming(lowest)):
             floor_w, why = _lowest_borne_w(lowest, agenda), f"{harm(other, by='')}; {why}"
-        return floor_w and floor_w + drift_w(snapshot, band.scope, load_w), why
+            remedy = Remedy.EASE_BOOKING
+        return floor_w and floor_w + drift_w(snapshot, band.scope, load_w), remedy.before(why)
 
 
 def _start(request: StandingLimitRequest, at: datetime) -> datetime:
