@@ -52,11 +52,11 @@ class SimulatedCluster:
     def jobs(self, *, state, affected, offset, limit):
         return self.ask(api.ListJobs(offset, limit, state, affected))
 
-    def submit_job(self, id, spec, servers):
-        self._clients.ask(api.SubmitJob(id, spec, servers))
+    def submit_job(self, id, spec, servers, team=None):
+        self._clients.ask(api.SubmitJob(id, spec, servers, team))
 
-    def amend_job(self, id, spec):
-        self._clients.ask(api.AmendJob(id, spec))
+    def amend_job(self, id, spec, team=None):
+        self._clients.ask(api.AmendJob(id, spec, team))
 
     def finish_job(self, id, servers=()):
         self._clients.ask(api.FinishJob(id, servers))

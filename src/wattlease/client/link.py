@@ -98,7 +98,7 @@ def _without_default_pause(job: dict[str, Any]) -> dict[str, Any]:
         return job
     spec = msgspec.to_builtins(job["spec"])
     del spec["pause"]
-    return {"id": job["id"], "spec": spec}
+    return {name: value for name, value in job.items() if name != "servers"} | {"spec": spec}
 
 
 def _segment(text: str) -> str:

@@ -1,11 +1,14 @@
 """The jobs in a site's ledger: the life of each, and the indexes that find them."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime
 
 import msgspec
 
+from wattlease.model.teams import DEFAULT_TEAM
+from wattlease.ledger.teams import charge_teams
 from wattlease.ledger import entries
 from wattlease.ledger.event_book import EventBook
 from wattlease.ledger.memory import MEMORY_FROM_FORMAT
@@ -79,6 +82,15 @@ class JobBook:
         job.lent_s += lost_s
         return job
 
+    def charge(self, lost_s: dict[int, float], at: datetime) -> None:
+        """Add to what these jobs, and their teams, have lost."""
+        by_team_s: defaultdict[str, float] = defaultdict(float)
+        for number, more_s in lost_s.items():
+            if job := self.state.jobs.get(number):
+                job.lost_s += more_s
+                by_team_s[job.team] += more_s * job.spec.servers
+        charge_teams(self.state.teams, by_team_s, at)
+
     def count_time(self, counted: entries.TimeCounted) -> list[JobRecord]:
         self.state.counted_s, changed = counted.counted_s, []
         for left in counted.jobs:
@@ -92,7 +104,7 @@ class JobBook:
             return []
         self.state.last_job += 1
         job = JobRecord(submitted.id, self.state.last_job, submitted.spec, record.actor)
-        job.servers = submitted.servers
+        job.servers, job.team = submitted.servers, submitted.team or DEFAULT_TEAM
         self._add(job)
         if not job.spec.external:  # Its own scheduler keeps that record.
             self._audit(record, "job submitted", job.id)
@@ -195,7 +207,7 @@ class JobBook:
             case entries.ServersFreed() as freed, "running" | "stopping":
                 return self._free(job, set(freed.servers), record)
             case entries.JobAmended() as amended, "queued" | "running":
-                return self._amend(job, amended.spec)
+                return self._amend(job, amended.spec, amended.team)
             case entries.JobFinished(), "queued" | "running":
                 job.why = job.then = "done"
                 self._enter(job, "stopping" if job.placed else "done")
@@ -203,13 +215,13 @@ class JobBook:
                 return False
         return True
 
-    def _amend(self, job: JobRecord, spec: JobSpec) -> bool:
+    def _amend(self, job: JobRecord, spec: JobSpec, team: str | None) -> bool:
         if not is_next_revision(job.spec, spec):
             return False
         if self.listed and not _fits(JobRecord(job.id, job.number, spec), job.servers, self.listed):
             return False
         self.spec_bytes -= _spec_bytes(job)
-        job.spec = spec
+        job.spec, job.team = spec, team or job.team
         self.spec_bytes += _spec_bytes(job)
         return True
 

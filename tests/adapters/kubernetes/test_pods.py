@@ -59,6 +59,17 @@ class Registrations:
         self._parts = self._tenants.parts(facts, NODES, unlendable, self._parts, False, now)
         return {part.servers[0]: part.spec for part in self._parts}
 
+    @property
+    def teams(self):
+        return {part.servers[0]: part.teams for part in self._parts}
+
+
+def test_a_nodes_teams_are_its_pods_namespaces_the_largest_first():
+    registered = Registrations()
+    daemon = pod("d", namespace="monitoring", **owned("DaemonSet"))
+    registered(pod("a"), pod("b", gpus=4, namespace="vision"), daemon, pod("c", "g2"))
+    assert registered.teams == {"g1": ("vision", "batch"), "g2": ("batch",)}
+
 
 @pytest.mark.parametrize(
     "metadata",

@@ -338,7 +338,7 @@ class FakeCluster:
         views = [view for view in views if not affected or view.action != "none"]
         return Page(views[offset : offset + 2], len(views))
 
-    def submit_job(self, id, spec, servers=()):
+    def submit_job(self, id, spec, servers=(), team=None):
         self._reach()
         holders = (view for view in self.views.values() if view.state != "done")
         if any(set(view.servers) & set(servers) for view in holders):
@@ -346,13 +346,15 @@ class FakeCluster:
         if self.refusal:
             raise self.refusal
         self.views[id] = SimpleNamespace(id=id, spec=spec, servers=servers, state="running")
+        self.views[id].team = team or "default"
         if self.lose_answers:
             raise ApiError("unavailable", "the leader died")
 
-    def amend_job(self, id, spec):
+    def amend_job(self, id, spec, team=None):
         self._reach()
         assert is_next_revision(self.views[id].spec, spec)
         self.views[id].spec = spec
+        self.views[id].team = team or self.views[id].team
 
     def finish_job(self, id, servers=()):
         self._reach()

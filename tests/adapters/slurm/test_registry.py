@@ -183,3 +183,33 @@ def test_jobs_that_an_earlier_release_registered_stay_so_while_their_first_loans
     world.restart()
     world.run(6)
     assert len(world.cluster.views) == len(world.cluster.live) == 5
+
+
+def teams(world):
+    return {view.servers[0]: view.team for view in world.cluster.live}
+
+
+def test_a_jobs_account_is_its_team_once_the_upgrade_is_over(world):
+    world.cluster.format = 4
+    world.slurm.add(1, "g1", account="vision")
+    world.run(2)
+    (before,) = world.cluster.live
+    world.cluster.format = 5
+    world.slurm.add(2, "g2", account="vision")
+    world.slurm.add(3, "g3", account="(null)")
+    world.run(20)
+    assert teams(world) == {"g1": "default", "g2": "vision", "g3": "default"}
+    assert before in world.cluster.live
+
+
+def test_a_shared_server_stays_with_its_team_until_that_has_left(world):
+    world.slurm.add(1, "g1", exclusive=False, account="speech", cpus=2)
+    world.slurm.add(2, "g1", exclusive=False, account="vision", cpus=8)
+    world.run(2)
+    for id in (3, 4, 5):
+        world.slurm.add(id, "g1", exclusive=False, account="speech", cpus=16)
+    world.run(20)
+    assert teams(world) == {"g1": "vision"}
+    del world.slurm.jobs["2"]
+    world.run(2)
+    assert teams(world) == {"g1": "speech"} and len(world.cluster.views) == 1

@@ -90,7 +90,7 @@ class Registry:
     def _reread(self, wanting: Wanting, now: float) -> None:
         queued = external_jobs(self._cluster, self._prefix, "queued")
         running = external_jobs(self._cluster, self._prefix, "running")
-        known = {view.id: JobPart(tuple(sorted(view.servers)), view.spec) for view in running}
+        known = {x.id: JobPart(tuple(sorted(x.servers)), x.spec, (x.team,)) for x in running}
         # A job that waits for its servers' last job to go does not show which they are.
         placed = {part.servers for part in known.values()}
         unplaced = [x for x in wanting(known.values()) if x.servers not in placed] if queued else []
@@ -130,7 +130,7 @@ class Registry:
                 self._cluster.finish_job(id, emptied)
                 self._log("shrunk", job=id, servers=len(heir.servers))
             else:
-                self._cluster.amend_job(id, heir.spec)
+                self._cluster.amend_job(id, heir.spec, team=heir.team)
         except ApiError as error:
             if error.code != "conflict":  # It has yet to be placed, or has ended meanwhile.
                 raise
@@ -157,7 +157,7 @@ class Registry:
         # An id is spent for ever, and one job may be registered many times.
         id = f"{self._stem(part)}-{secrets.token_hex(4)}"
         try:
-            self._cluster.submit_job(id, part.spec, part.servers)
+            self._cluster.submit_job(id, part.spec, part.servers, team=part.team)
         except ApiError as error:
             if error.code not in ("conflict", "invalid"):
                 raise
@@ -174,13 +174,16 @@ def _heir(part: JobPart, wanted_on: dict[str, JobPart]) -> JobPart:
     """What a registered part should become. With no servers, it should end."""
     for wanted in filter(None, map(wanted_on.get, part.servers)):
         if part.spec.can_become(wanted.spec):
-            return part._replace(spec=_amended(part.spec, wanted.spec))
+            # A shared server stays with its team for as long as that has a job on it.
+            passes_on = bool(wanted.teams) and part.team not in wanted.teams
+            spec = _amended(part.spec, wanted.spec, passes_on)
+            return JobPart(part.servers, spec, wanted.teams if passes_on else part.teams)
         if wanted.spec == part.spec and set(part.servers).issuperset(wanted.servers):
-            return wanted
+            return wanted._replace(teams=part.teams)
     return part._replace(servers=())
 
 
-def _amended(old: JobSpec, new: JobSpec) -> JobSpec:
+def _amended(old: JobSpec, new: JobSpec, other_team: bool) -> JobSpec:
     """The next revision, or `old` itself if nothing has changed that matters."""
     if not (old.tenants and new.tenants):
         return old
@@ -188,6 +191,7 @@ def _amended(old: JobSpec, new: JobSpec) -> JobSpec:
     if (
         replace(new.tenants, revision=revision) == old.tenants
         and new.workload == old.workload
+        and not other_team
         and 1 / SAME_WEIGHT < new.weight / old.weight < SAME_WEIGHT
     ):
         return old

@@ -27,6 +27,13 @@ class JobPart(NamedTuple):
 
     servers: tuple[str, ...]
     spec: JobSpec
+    teams: tuple[str, ...] = ()
+    """Those of its jobs. On a shared server, the one that has most of it comes first."""
+
+    @property
+    def team(self) -> str | None:
+        """The one that the cluster is told of."""
+        return self.teams[0] if self.teams else None
 
 
 class Tenant(NamedTuple):
@@ -39,6 +46,7 @@ class Tenant(NamedTuple):
     weight: float
     sliceable: bool
     full_speed: bool = False
+    team: str = ""
 
 
 Naming = Callable[[list[Tenant], list[Tenant]], Tenants]
@@ -136,7 +144,15 @@ class SharedServers:
         in_gang = bool(terms.tenants and terms.tenants.in_gang)
         tenants = replace(named, unsliced_share=share, in_gang=in_gang)
         weight = within_bounds(sum(tenant.weight for tenant in here))
-        return JobPart((server,), replace(terms, workload=workload, weight=weight, tenants=tenants))
+        spec = replace(terms, workload=workload, weight=weight, tenants=tenants)
+        return JobPart((server,), spec, _teams(server, here))
+
+
+def _teams(server: str, here: list[Tenant]) -> tuple[str, ...]:
+    shares: dict[str, float] = defaultdict(float)
+    for tenant in here:
+        shares[tenant.team] += tenant.shares[server]
+    return tuple(sorted(filter(None, shares), key=lambda team: -shares[team]))
 
 
 def _home(terms: Iterable[JobSpec]) -> str | None:

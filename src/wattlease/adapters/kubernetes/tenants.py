@@ -150,7 +150,8 @@ class NodeTenants:
                 if sliceable and node not in sliced:
                     continue  # A stop that was measured now would show nothing.
             shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
-            tenants.append(Tenant(uid, gang, shares, facts.rule, weight, sliceable))
+            team = "" if facts.system else facts.pod.metadata.namespace
+            tenants.append(Tenant(uid, gang, shares, facts.rule, weight, sliceable, team=team))
         return self._shared.parts(tenants, sliced if holding else {})
 
     def _note_unsteady(self, placed: list[PodFacts], now: float) -> None:

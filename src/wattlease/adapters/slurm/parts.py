@@ -18,6 +18,9 @@ from wattlease.model.parts import cut_into_parts
 from wattlease.model.site import Site
 from wattlease.runner.slurm import PREFIX, job_ids
 
+NO_ACCOUNT = "(null)"
+"""What `squeue` prints on a cluster that has no accounting."""
+
 
 @dataclass(frozen=True)
 class RunningJobs:
@@ -29,7 +32,7 @@ class RunningJobs:
     holding: bool
     """An event is near or in force, so no job may be thawed."""
     may_share: bool = True
-    """False during an upgrade from a release that knows no tenants."""
+    """False during an upgrade from a release that knows no tenants, and no teams."""
 
 
 def named_jobs(spec: JobSpec) -> Collection[str]:
@@ -58,25 +61,26 @@ class SlurmParts:
         for job in jobs:
             nodes, spared = [x for x in job.nodes if x not in taken], job.id in running.spared
             sliceable = self._rules.pause(job) != "never" and not (job.suspended or spared)
+            team = job.account if running.may_share and job.account != NO_ACCOUNT else ""
             if job.het_id or not shared.isdisjoint(nodes):
                 # A part that is kept whole has a phase of its own.
                 sliceable = (sliceable or job.ending) and job.id not in in_whole
                 rule, shares = self._rules.rule(job), {x: crowd.share(job, x) for x in nodes}
-                terms = rule, rule.weight or 1.0, sliceable, spared
+                terms = rule, rule.weight or 1.0, sliceable, spared, team
                 tenants.append(Tenant(job.id, job.whole, shares, *terms))
             else:
-                yield from self._own_parts(job, nodes, sliceable, spared)
+                yield from self._own_parts(job, nodes, sliceable, spared, team)
         if running.may_share:
             yield from self._shared.parts(tenants, kept_on)
 
     def _own_parts(
-        self, job: QueueEntry, nodes: list[str], sliceable: bool, spared: bool
+        self, job: QueueEntry, nodes: list[str], sliceable: bool, spared: bool, team: str
     ) -> Iterator[JobPart]:
         for server_type, servers in cut_into_parts(nodes, self._site):
             if spec := self._rules.spec(job, server_type, len(servers)):
                 if not sliceable:
                     spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
-                yield JobPart(servers, replace(spec, full_speed=spared))
+                yield JobPart(servers, replace(spec, full_speed=spared), (team,) if team else ())
 
 
 class _Crowd:

@@ -62,7 +62,7 @@ class Throughput:
         return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
             inventory.hall[np.append(heads, np.array(last_on, int))],
-            np.append(values, [job.spec.weight * job.spec.servers for job in away]),
+            np.append(values, [allocations.weight_of(job) * job.spec.servers for job in away]),
             *(np.append(each[of_part], np.zeros(len(away))) for each in (charged, speeds)),
         )
 

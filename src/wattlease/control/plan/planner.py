@@ -217,6 +217,7 @@ class Planner:
             lost_for_a_watt = np.maximum(lost_for_a_watt, lost_at_knee)
         price = np.log((units.value * lost_for_a_watt).clip(1e-30, NEVER))
         price += TIE_BREAK * np.modf(units.heads * GOLDEN)[0] - STICKINESS * self._was_paused
+        price += view.favours.by_unit(view.allocations)
         # One with a server that is paused and cut off does no work, whatever the others are told.
         price[units.tally(view.silent & ~view.top_run) > 0] -= LAST_RESORT
         price[self.spared | view.turns.uncapped[units.heads]] += LAST_RESORT

@@ -148,6 +148,7 @@ class Shed:
         snapshot, units = self._snapshot, self._snapshot.units
         last_w, eagerness = NEVER, 1.0
         untried = servers & snapshot.controlled
+        value = units.value * np.exp(snapshot.favours.by_unit(snapshot.allocations))
         for _ in range(ROUNDS):
             worst_w, reached_w = self._worst(levels)
             if (excess_w := worst_w - levels.ceiling_w) <= 0:
@@ -159,7 +160,7 @@ class Shed:
             useful = np.flatnonzero(saved_w > 1e-3)
             if not len(useful):
                 break
-            useful = useful[np.argsort((units.value[useful] / saved_w[useful]), kind="stable")]
+            useful = useful[np.argsort(value[useful] / saved_w[useful], kind="stable")]
             needed_w = (excess_w + levels.band_w) * eagerness
             jobs = np.zeros(units.count, bool)
             jobs[useful[: enough(saved_w[useful], needed_w)]] = True

@@ -30,6 +30,10 @@ def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
         ids = state.standing_limits
     elif isinstance(request, api.AboutSchedules):
         ids = state.schedules
+    elif isinstance(request, api.GetTeam | api.SetTeam | api.ResetTeam):
+        request = replace(request, name=stored_id(request.name, state.teams))
+    elif isinstance(request, api.SubmitJob | api.AmendJob) and request.team:
+        request = replace(request, team=stored_id(request.team, state.teams))
     elif isinstance(request, api.SetControl):
         promises = {*state.events, *state.reserves, *state.standing_limits}
         request = replace(request, breaking=tuple(stored_id(x, promises) for x in request.breaking))

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wattlease.ledger.teams import terms_of
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
@@ -131,6 +132,7 @@ class Allocations(JobColumns):
             self._own_stop[:, servers[0]] = job.stop.values
         if job.spec.tenants:
             self._follow_tenants(job.spec.tenants, servers[0])
+            self._set_traits(servers[0], weight=self.weight_of(job))  # Its team may have changed.
         if job.spec.on_exit:
             self._follow_rehearsal(job, servers)
         self._set_traits(servers[0], saves_fail=job.saves_fail)
@@ -165,11 +167,24 @@ class Allocations(JobColumns):
         self.unrehearsed[servers[0]] = job.awaits_rehearsal
         self._set_traits(servers[0], movable=traits.movable, parkable=traits.parkable)
 
-    def _set_traits(self, head: int, **traits: bool) -> None:
+    def _set_traits(self, head: int, **traits: float) -> None:
         for name, value in traits.items():
             if self._traits[name][head] != value:
                 self._traits[name][head] = value
                 self.layout += 1
+
+    def weight_of(self, job: JobRecord) -> float:
+        return job.spec.weight * terms_of(self.ledger.state.teams, job.team).weight
+
+    def team_changed(self, name: str) -> None:
+        if self.draft:
+            self.draft.team_changed(name)
+        weights, jobs = self._traits["weight"], self.ledger.state.jobs
+        own = [job for job in map(jobs.get, self.servers_of) if job and job.team == name]
+        heads = [self.servers_of[job.number][0] for job in own]
+        if (weights[heads] != (wanted := [self.weight_of(job) for job in own])).any():
+            weights[heads] = wanted
+            self.layout += 1
 
     def servers_changed(self, names: Collection[str]) -> None:
         if self.draft:
@@ -203,6 +218,7 @@ class Allocations(JobColumns):
         self.workload[at] = workload
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
         self._traits[servers[0]] = tuple(traits_of(spec, inventory.site))
+        self._traits["weight"][servers[0]] = self.weight_of(job)
         if inventory.site.control is not None:
             self.left_alone[at] = inventory.shadow[at].any()
         if spec.external:

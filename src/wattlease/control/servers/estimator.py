@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wattlease.control.servers.favours import NO_FAVOURS, Favours
 from wattlease.control.arrays import NEVER, Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
@@ -70,6 +71,7 @@ class Measurements(NamedTuple):
     stray_step_w: float
     smoothed: SmoothedServers = NONE_SMOOTHED
     turns: JobTurns | None = None
+    favours: Favours = NO_FAVOURS
 
 
 class Sightings(NamedTuple):
@@ -265,6 +267,7 @@ class Estimator:
             envelope=envelope,
             measured=measured,
             turns=self._turns,
+            favours=self._sightings.measured.favours,
             responsive=standing.responsive,
             silent=standing.silent,
             off=off,

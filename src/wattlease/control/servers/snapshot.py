@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from wattlease.control.servers.favours import Favours
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.frozen import derived
@@ -44,6 +45,7 @@ class SiteSnapshot:
     measured: Mask
     """Its job's draw was seen with no cap, so raising the cap has a known effect."""
     turns: JobTurns
+    favours: Favours
     responsive: Mask
     silent: Mask
     off: Mask
