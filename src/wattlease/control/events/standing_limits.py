@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
+from wattlease.control.power.remedies import Remedy
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.bookings import PendingBookings, why_closed
 from wattlease.control.metering.baselines import Baselines
