@@ -14,7 +14,6 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from wattlease.model.members import waiting_in_words
 from wattlease.api import enrolment, openapi, page
 from wattlease.api.errors import HTTP_STATUS, ApiError, Error
 from wattlease.api.gateway import CALLER, CONFIRMED, GATEWAY, ControllerPort, Gateway, HealthPort
@@ -30,6 +29,7 @@ from wattlease.api.parsing import parse, read_body
 from wattlease.api.routes import LEADER_HEADER, ROUTES, TIME_HEADER, Route
 from wattlease.model.access import Identity
 from wattlease.model.lanes import Lane
+from wattlease.model.members import waiting_in_words
 from wattlease.system import clock
 
 _log = logging.getLogger(__name__)

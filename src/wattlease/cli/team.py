@@ -92,7 +92,9 @@ def reset(name: Name, output: FormatOption = Format.TEXT, config: ConfigOption =
 def _row(team: "TeamView") -> tuple[object, ...]:
     terms = team.terms
     allowed = f"{terms.weight:g}", f"{terms.max_job_weight:g}", "yes" if terms.may_opt_out else "no"
-    lost = (f"{x / 3600:,.2f} server-hours" for x in (team.recent_lost_server_s, team.lost_server_s))
+    lost = (
+        f"{x / 3600:,.2f} server-hours" for x in (team.recent_lost_server_s, team.lost_server_s)
+    )
     return team.name, *allowed, team.jobs, team.servers, *lost
 
 

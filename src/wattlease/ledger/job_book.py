@@ -7,16 +7,16 @@ from datetime import datetime
 
 import msgspec
 
-from wattlease.model.teams import DEFAULT_TEAM
-from wattlease.ledger.teams import charge_teams
 from wattlease.ledger import entries
 from wattlease.ledger.event_book import EventBook
 from wattlease.ledger.memory import MEMORY_FROM_FORMAT
 from wattlease.ledger.records import JobRecord, State
+from wattlease.ledger.teams import charge_teams
 from wattlease.model import packing
 from wattlease.model.copies import Relocation
 from wattlease.model.failures import KEPT_FOR, MOST_FAILURES
 from wattlease.model.jobs import JobSpec, Manifest
+from wattlease.model.teams import DEFAULT_TEAM
 from wattlease.model.views import JobState
 from wattlease.replication.audit import THE_CLUSTER, Audit
 

@@ -7,10 +7,10 @@ from functools import partial
 from typing import NamedTuple
 
 from wattlease import raft
-from wattlease.model.members import waiting_in_words
 from wattlease.model import api
 from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
 from wattlease.model.lanes import HANDLING, Handling, Lane
+from wattlease.model.members import waiting_in_words
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.replication import wire
 from wattlease.replication.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket

@@ -4,7 +4,6 @@ from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
-from wattlease.control.power.remedies import Remedy
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.bookings import PendingBookings, why_closed
 from wattlease.control.metering.baselines import Baselines
@@ -15,6 +14,7 @@ from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.bands import Band
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.remedies import Remedy
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.standing import StandingAnswered, StandingRecord
 from wattlease.ledger.standing_views import standing_view

@@ -1,6 +1,6 @@
 """Makes jobs take turns: of those that cost about the same, the ones that have lost least pause.
 
-Only the order of pauses changes. No bound, floor or offer reads a favour, so no promise rests on it.
+Only the order of pauses changes. No bound or floor reads a favour, so no promise rests on one.
 """
 
 from datetime import datetime

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.ledger.teams import terms_of
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
@@ -13,6 +12,7 @@ from wattlease.control.servers.phases import Phases
 from wattlease.control.servers.traits import Traits, can_pause_together, traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
+from wattlease.ledger.teams import terms_of
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
 
 

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.servers.favours import NO_FAVOURS, Favours
 from wattlease.control.arrays import NEVER, Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
@@ -16,6 +15,7 @@ from wattlease.control.servers.changes import Changes
 from wattlease.control.servers.draw_models import DrawModels, ServerConditions, learn_wants
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.favours import NO_FAVOURS, Favours
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport

@@ -8,13 +8,13 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from wattlease.control.servers.favours import Favours
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.envelope import Envelope
+from wattlease.control.servers.favours import Favours
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import Profiles
