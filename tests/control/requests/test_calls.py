@@ -179,6 +179,16 @@ def drain(site):
     site.do(api.DrainNode(name, drain=False))
 
 
+def team_terms(site):
+    yield api.SetTeam("vision", weight=2)
+    site.do(api.SetTeam("vision", weight=3))
+
+
+def team_reset(site):
+    yield api.ResetTeam("vision")
+    site.do(api.SetTeam("vision", weight=3))
+
+
 def declare_dead(site):
     yield api.DeclareDead(name := site.silence())
     site.do(api.DrainNode(name, drain=False))
@@ -333,6 +343,8 @@ STORIES = [
     Story(api.CheckpointJob, checkpoint),
     Story(api.MoveJob, move),
     Story(api.DrainNode, drain),
+    Story(api.SetTeam, team_terms),
+    Story(api.ResetTeam, team_reset),
     Story(api.DeclareDead, declare_dead),
     Story(api.RemoveMember, remove_member),
     Story(api.AddMember, turned_away_member),
