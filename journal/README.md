@@ -92,6 +92,10 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
 - [one-envelope](one-envelope.md): one pair of bounds on each server, checked at every step.
+- [one-bound](one-bound.md): one function for floors, shedding, confirming and verdicts, run in shadow beside the old sums.
+- [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
+- [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
+- [refused-offers](refused-offers.md): five runs that refused their own offer.
 
 ## Leases and relays
 
@@ -186,9 +190,12 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [independent-check](independent-check.md): checkers that share nothing with the project's own.
 - [tighter-checks](tighter-checks.md): what the simulator's checks excused, and what they found once they did not.
 - [hidden-hardware](hidden-hardware.md): what the simulator found once it drew queues, and hardware that is worse than rated.
+- [old-and-new-leader](old-and-new-leader.md): the rebuilt leader against the old one on fresh seeds, and what still fails.
+- [fleet-rig](fleet-rig.md): drills and simulations of many sites, a job across machines, and the plant at 150,000 servers.
 
 ## Speed
 
+- [earlier-figures](earlier-figures.md): the drills and benchmarks of releases 0.1.0 to 0.3.0, with their misses.
 - [relay-and-pack-cost](relay-and-pack-cost.md): what each change to relays and packs gave, and why the relay's loop is not in C.
 - [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
@@ -199,6 +206,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [answer-cost](answer-cost.md): what slices added to the time to answer an event.
 - [etcd-comparison](etcd-comparison.md): orders and failover, against etcd.
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
+- [quick-answer](quick-answer.md): where the time from a request to its acceptance went, and what took it out.
+- [gigawatt](gigawatt.md): 150,000 servers on real processes, across machines.
 
 ## Designs that were not taken
 
@@ -206,14 +215,6 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 
 - [envelope-breaches](envelope-breaches.md): the envelope's last breaches, the cover for failed caps, and the check's excuses.
 - [lent-shortfalls](lent-shortfalls.md): five means over their targets, and their two causes.
-- [one-bound](one-bound.md): one function for floors, shedding, confirming and verdicts, run in shadow beside the old sums.
-- [old-and-new-leader](old-and-new-leader.md): the rebuilt leader against the old one on fresh seeds, and what still fails.
-- [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
-- [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
-- [quick-answer](quick-answer.md): where the time from a request to its acceptance went, and what took it out.
-- [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
-- [gigawatt](gigawatt.md): 150,000 servers on real processes, across machines.
 - [command-start](command-start.md): how soon a command starts.
-- [fleet-rig](fleet-rig.md): drills and simulations of many sites, a job across machines, and the plant at 150,000 servers.
