@@ -305,3 +305,16 @@ def test_what_is_kept_does_not_grow_and_a_forgotten_message_is_no_news():
         timeline = timeline.taking([LoadTarget(at, at + 5, 30, origin)], at).advanced(at, 4)
     assert (len(timeline.targets), len(timeline.seen)) == (2, REMEMBERED)
     assert not any(map(timeline.is_news, origins))
+
+
+@pytest.mark.parametrize("when", ["early", "as the target falls due", "while it is down"])
+def test_a_limit_that_is_numbered_by_the_time_cancels_no_scheduled_target(agent, when):
+    agent.gets(agent.command(target(32, start_s=T + 100, end_s=T + 200), at_s=T))
+    agent.cluster.take("site", 45, round((T + 2) * 1e6))
+    if when == "while it is down":
+        agent.restart()
+    if when != "as the target falls due":
+        assert agent.at(T + 3) == 45
+        agent.restart()
+        assert agent.at(T + 4) == 45
+    assert agent.at(T + 100) == 32

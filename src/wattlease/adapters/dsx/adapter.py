@@ -47,6 +47,10 @@ class DsxAdapter:
         self._state.write(self.folder)
         self._ramps = {tag: FeedRamp() for tag in tags}
         self._wakers = {tag: asyncio.Event() for tag in tags}
+        self._compared: set[str] = set()
+        """The feeds whose file has been held against the cluster's limit."""
+        self._untaken: set[str] = set()
+        """Those whose last limit the cluster is not known to have taken."""
         self._newly_set: set[str] = set()
         self._reported_s = -math.inf
 
@@ -108,15 +112,28 @@ class DsxAdapter:
         limit_mw = limit.limit_mw if math.isfinite(limit.limit_mw) else None
         sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
         try:
-            await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
+            self._untaken.add(tag)
+            receipt = await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
         except ApiError as error:
             self.log.rarely("limit_not_taken", id=id, why=error.message)
+        else:
+            if receipt.latest.number == limit.number:
+                self._untaken.discard(tag)
 
     def _caught_up(self, tag: str, reading: LimitReading) -> FeedTimeline:
-        """If our file is lost or old, the cluster has a limit that is newer than all in it."""
+        """If our file is lost or old, the cluster has a limit that is newer than all in it.
+
+        That shows at the first reading. A limit that outranks ours later is another sender's.
+        """
         timeline, latest = self._timelines[tag], reading.latest
+        is_first = tag not in self._compared
+        self._compared.add(tag)
+        if timeline.limit and timeline.limit.number == reading.number:
+            self._untaken.discard(tag)
         if latest is None or not timeline.is_behind(reading.number):
             return timeline
+        if timeline.limit and not is_first:
+            return timeline.outnumbered(reading.number, send_again=tag in self._untaken)
         self.log("limit_adopted", feed=tag, limit_mw=latest.limit_mw, set_by=latest.set_by)
         # Our numbers are messages' times, and one more outranks a repeat of that very message.
         # Another sender's number can be anything, and must not outrank the messages to come.

@@ -91,12 +91,23 @@ class FeedTimeline(Struct, frozen=True):
         return number >= (self.limit.number + NUMBER_GAP if self.limit else LEAST_TIME_US)
 
     def adopting(self, number: int, limit_mw: float, time_us: int, now_s: float) -> "FeedTimeline":
-        """Count the cluster's limit as a target with no end, which no older message can undo."""
+        """Count the cluster's limit as a target with no end, which no older message can lift.
+
+        It may be another sender's, so a lower target that has yet to begin stays.
+        """
         origin = TargetOrigin(time_us=time_us)
         target = LoadTarget(min(time_us / 1e6, now_s), inf, limit_mw, origin)
-        targets = tuple(_overlaid(self.since(now_s), target))
+        targets = _overlaid(known := self.since(now_s), target)
+        for lower in (x for x in known[1:] if x.limit_mw < limit_mw):
+            kept = replace(lower, origin=replace(lower.origin, time_us=time_us))
+            targets = _overlaid(targets, kept)
         limit = NumberedLimit(number, limit_mw, now_s, origin)
-        return FeedTimeline(targets, self._seen_with(origin), limit)
+        return FeedTimeline(tuple(targets), self._seen_with(origin), limit)
+
+    def outnumbered(self, number: int, send_again: bool) -> "FeedTimeline":
+        """Another sender's limit has this number. It stands until our next, which outranks it."""
+        number += NUMBER_GAP * send_again
+        return replace(self, limit=self.limit and replace(self.limit, number=number))
 
     def _seen_with(self, origin: TargetOrigin) -> tuple[TargetOrigin, ...]:
         return tuple(sorted((*self.seen, origin), key=lambda each: each.time_us)[-REMEMBERED:])
