@@ -63,6 +63,27 @@ Every test so far had been of one long step.
 
 The first version read 5,000 jobs in a draft's first step, as a small site's does. They are the largest gangs, and took 0.35 s. Followers came within 50 ms of the leader's 0.6 s of patience.
 
+On overloaded cores they passed it, which cost two more terms. So for 15 s after a large site's change, a leader waits 1.5 s longer for its followers.
+
+## Where it stands
+
+| phase | longest turn of a loop | elections beyond those asked for | least time to a lapse |
+| --- | --- | --- | --- |
+| at rest, after a cold start | 0.25 s | 0 | 2.0 s |
+| an event, with the leader killed as it accepts | 0.32 s | 0 | 1.5 s |
+| recovery | 0.32 s | 0 | 1.9 s |
+| a site change, beside a booking | 1.2 s | 0 | **-0.4 s** |
+| a rolling restart | 0.56 s | 0 | 1.8 s |
+
+That is one run. The event was answered in 0.63 s. Judging the change (0.9 s), taking it up (0.4 s) and sending rosters follow each other with few grants between. Judging in pieces would be next.
+
+Two runs just before the last mend shared eight cores with each other and with other work, and both failed:
+
+- One had three elections in its site change, 27% of its raises expired on the way, and some relay went 84 s past its grant in the rolling restart. The last was not traced.
+- The other had its controllers slowed threefold on purpose, and reached term 17. Single steps took over 2 s, followers stalled for 1 s as they adopted the site file, and leaders resigned for want of relays.
+
+So the limit has moved, and is still there: steps that are five times as long as today's at 150,000 servers are too long.
+
 ## The round's CPU
 
 The profile is flat: no line takes over 2 ms of a round. Each change below was timed in the same pair of runs, so only the figures of single functions tell them apart.
