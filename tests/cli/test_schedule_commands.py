@@ -1,14 +1,17 @@
 """What `wattlease schedule` sends for a file, and the later terms of an event."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from tests.api.fakes import SCHEDULE
 from tests.cli.test_client_commands import config, run  # noqa: F401
 from tests.config.test_schedule_file import CLEAN, MEANT
+from wattlease.cli import schedule
 from wattlease.cli.terminal import Exit
 from wattlease.model import api
-from wattlease.model.schedules import ScheduleRequest
+from wattlease.model.schedules import JUDGING_S, ScheduleRequest
 
 
 @pytest.fixture
@@ -45,3 +48,10 @@ def test_an_event_takes_a_programme_and_can_be_mandatory(run, cluster):  # noqa:
     run("event submit --drop 6MW --within 10s --hold 30m --programme flex --mandatory")
     event = next(each.event for each in cluster.asked if isinstance(each, api.SubmitEvent))
     assert (event.programme, event.mandatory) == ("flex", True)
+
+
+@pytest.mark.parametrize("verb", ["submit", "preview", "replace day"])
+def test_it_waits_for_longer_than_judging_can_take(run, file, monkeypatch, verb):  # noqa: F811
+    monkeypatch.setattr(schedule, "connect", connect := Mock(wraps=schedule.connect))
+    assert run(f"schedule {verb} {file}").exit_code == Exit.OK
+    assert connect.call_args.kwargs["timeout_s"] > JUDGING_S

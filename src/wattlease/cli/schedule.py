@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli import paging
-from wattlease.cli.connection import ConfigOption, connect
+from wattlease.cli.connection import TIMEOUT_S, ConfigOption, connect
 from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, fresh_id, name
 from wattlease.cli.schedule_text import HEADINGS, render_answer, render_schedule, schedule_row
 from wattlease.cli.setup import explaining_errors
@@ -40,7 +40,9 @@ def submit(
 ) -> None:
     """Book every interval, or none (exit 3). Either way it says what is feasible in each."""
     request = _request(fresh_id("schedule") if id is None else id, file, zone, hall, programme)
-    with connect(config, undecided=_may_have_been_accepted(request.id)) as client:
+    with connect(
+        config, undecided=_may_have_been_accepted(request.id), timeout_s=_wait_s()
+    ) as client:
         view = client.submit_schedule(request)
     _show_answer(view, output)
 
@@ -59,7 +61,7 @@ def preview(
 ) -> None:
     """Show what is feasible in each interval. Books nothing, and exits 3 if any is infeasible."""
     request = _request(replacing or fresh_id("preview"), file, zone, hall, programme)
-    with connect(config) as client:
+    with connect(config, timeout_s=_wait_s()) as client:
         if replacing:
             request = _in_place_of(client.schedule(request.id), request)
         view = client.preview_schedule(request)
@@ -77,7 +79,7 @@ def replace(
 ) -> None:
     """Put this file in place of all that is still to come. If refused (exit 3), nothing changes."""
     request = _request(id, file, zone, None, None)
-    with connect(config, undecided=_may_have_been_accepted(id)) as client:
+    with connect(config, undecided=_may_have_been_accepted(id), timeout_s=_wait_s()) as client:
         view = client.submit_schedule(_in_place_of(client.schedule(request.id), request))
     _show_answer(view, output)
 
@@ -157,6 +159,12 @@ def _in_place_of(old: "ScheduleView", request: "ScheduleRequest") -> "ScheduleRe
 
     hall, programme = request.hall or old.hall, request.programme or old.programme
     return structs.replace(request, revision=old.revision + 1, hall=hall, programme=programme)
+
+
+def _wait_s() -> float:
+    from wattlease.model.schedules import JUDGING_S
+
+    return JUDGING_S + TIMEOUT_S
 
 
 def _may_have_been_accepted(id: str) -> str:

@@ -11,6 +11,8 @@ from wattlease.model.reserves import ReserveName, Zoned
 
 MAX_INTERVALS = 400
 """Enough for a week of half-hours, or a day of five minutes."""
+JUDGING_S = 10.0
+"""The longest that the leader takes over one. It judges a few intervals between its rounds."""
 SHORTEST, LONGEST = timedelta(seconds=1), timedelta(days=7)
 
 _Megawatts = Annotated[float, Meta(gt=0, le=1e5)]

@@ -26,11 +26,10 @@ from wattlease.ledger.schedule_views import live_intervals
 from wattlease.ledger.schedules import ScheduleAnswer
 from wattlease.model.api import MAX_LIVE_EVENTS, EventRequest, ProblemError
 from wattlease.model.schedule_views import IntervalAnswer
-from wattlease.model.schedules import SHORTEST, ScheduleInterval, ScheduleRequest
+from wattlease.model.schedules import JUDGING_S, SHORTEST, ScheduleInterval, ScheduleRequest
 
 DEADLINE_S = 10.0
 """An interval's event starts this long before it, which is when shedding usually begins."""
-JUDGING_S = 10.0
 NOTICE_S = 24.0
 """A revision takes effect this long after it arrives, or later if its judging and one lead need it.
 So it is in the log before any shedding for it must begin, and no server has to confirm it."""
