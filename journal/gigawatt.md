@@ -52,3 +52,24 @@ With arrays for agents and no faults, the same site had shown no election.
 The logs showed three causes. After a step of 0.6 s, a leader gave up on its quorum before it had read the answers that were waiting. Late rounds ran back to back, and starved requests and links.
 Stores closed their links after a second's silence, and could then never finish a handshake with the busy leader. These machines took three times as long over a round as ours, which is why arrays had hidden all three.
 The question for one more run: with those mended, and with the native module, do the extra elections and lapses go?
+
+They did. **`6490f7c5` passed the drill,** on the same layout, another seed and other machines. It took 47 core-hours. The three mends and the native module went in together, so this does not show what each gains alone.
+
+| | measured | target |
+| --- | --- | --- |
+| offer | 645 MW | 520 |
+| first event: delivery | 103.7% | 106% |
+| elections, and leases lapsed | 2 and 15,000, all by its faults | the same |
+| leader | 0.64 cores, 1.6 GB | 1 core |
+| first event: work lost | **28.16%** | 28% |
+| lost to smoothing | **5.75%** | 5.2% |
+| answers | **1.4 s, 1.6 s** | 0.5 s |
+| relays | **5.1 cores** | 3 |
+
+What it leaves to mend:
+
+- Steps in the first seconds of an event take 0.5 to 1.4 s, and requests wait for them. Status reads had a p99 of 2.4 s. A leader survives 1.5 s, so there is little to spare.
+- The rig therefore heard of the second acceptance, and killed that leader, about 6 s late. The drill asks for that kill at once.
+- The meter shows that the whole offer was kept, but the site's own verdict is `unknown`: too few meters were read around that failover.
+- The loss that is put down to smoothing is all that is lost before the first event. It differs by half a point between the two runs, which we have not traced.
+- A cold start takes 13 minutes to be steady, and the stores' audit three minutes after each failover.
