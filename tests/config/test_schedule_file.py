@@ -45,6 +45,8 @@ def test_each_of_these_is_the_same_schedule(text):
         ("", ":1: the header must name"),
         ("start,bis,limit_mw\n2030-07-21 8:00,9:00,3\n2030-07-21 9:00,19:00,3", "when this row"),
         ("start,Duration (min),limit_mw\n", "'Duration .min.' is not understood"),
+        ("start,end,limit_mw,Unit\n", "'Unit' is not understood"),
+        ("Hall,start,end,limit_mw\n", "'Hall' is not understood"),
         ("Date,Start Time,End Date,End Time,limit_mw\n", "'End Date' is not understood"),
         ("start\tend\tdrop_kw\n2030-07-21 8:00\t9:00\t6.000", "mark for thousands"),
         (f'{HEAD}2030-07-21 8:00,9:00,6.000\n{SPAN},"750,5"', "mark for thousands"),

@@ -33,7 +33,7 @@ _COLUMN_HEADED = {
 }
 _TELLING_WORDS = frozenset(
     (*_COLUMN_HEADED, "ends", "ending", "duration", "length", "minutes", "hours", "time", "zone")
-)
+) | {"unit", "units", "hall", "halls"}
 """A column with one of these in its heading may change what a row means, so it is not ignored."""
 _SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
 _NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
@@ -140,7 +140,7 @@ def _check_header(header: list[str]) -> None:
         if heading is None and words & _TELLING_WORDS:
             raise ValueError(
                 f"the column {cell[:40]!r} is not understood: put what it says into start, end, "
-                "limit_mw or drop_mw, and remove it"
+                "limit_mw or drop_mw, or give the whole schedule a hall, and remove it"
             )
 
 
