@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.control.live import LiveSite
+from tests.control.live import DAY_S, LiveSite
+from wattlease.control.metering.ordinary import STALE_S
 from wattlease.model import api
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.standing import StandingLimitRequest
@@ -127,3 +128,57 @@ def test_such_a_limit_spares_a_reserve_only_until_that_is_withdrawn():
     live.ask(api.CancelReserve("r"))
     live.wait(4)
     assert live.power_mw() < beside_mw - terms.mw
+
+
+def reserve_from(live, start_s):
+    start, end = live.world.calendar(start_s), live.world.calendar(start_s + 300)
+    return live.ask(api.BookReserve(ReserveRequest("r", 0.02, start, end, 2, 10)))
+
+
+def parking_from(live, start_s):
+    return live.event("e", 75, 15, start_s, limit_mw=0.008)
+
+
+def wait_with_nothing_at_risk(live, seconds):
+    for _ in range(seconds):
+        live.wait(1)
+        assert not live.status().at_risk
+
+
+def deep_until_it_nears(promise, start_s, wait_s):
+    """The order is obeyed in full at first, and the other promise is at no time at risk."""
+    live = LiveSite(12, jobs=(JobGroup("work", 12, pause="default", checkpoint_gb=1),))
+    other = order_under_a_floor(live, 0.92, lambda: promise(live, start_s))
+    live.wait(15)
+    assert live.power_mw() < live.ask(api.GetStandingLimit("feed")).reach_mw
+    wait_with_nothing_at_risk(live, wait_s - 15)
+    return live, other
+
+
+@pytest.mark.parametrize("promise", [reserve_from, parking_from])
+def test_a_promise_a_month_away_does_not_hold_such_a_limit_back(promise):
+    deep_until_it_nears(promise, 30 * DAY_S, 20)
+
+
+def test_a_far_reserve_is_not_at_risk_once_the_baseline_has_sunk_to_such_a_limit():
+    live, _ = deep_until_it_nears(reserve_from, STALE_S + 500, 20)
+    live.world.skip(STALE_S)
+    wait_with_nothing_at_risk(live, 40)
+    assert live.load_w() / 1e6 < 1.1 * (deep_mw := live.power_mw())
+    wait_with_nothing_at_risk(live, 100)
+    assert live.power_mw() > deep_mw + 0.02
+
+
+def test_the_site_comes_back_up_in_time_for_a_reserve_to_have_its_baseline():
+    live, _ = deep_until_it_nears(reserve_from, 500, 501)
+    before_mw = live.power_mw()
+    live.ask(api.CallReserve("r", "at its start"))
+    live.wait(2)
+    assert live.power_mw() < before_mw - 0.95 * 0.02
+    live.wait(20)
+    assert [x.verdict for x in live.ask(api.GetReserve("r")).firings] == ["kept"]
+
+
+def test_the_site_comes_back_up_in_time_for_jobs_to_be_parked():
+    live, event = deep_until_it_nears(parking_from, 500, 500)
+    live.assert_kept(event)

@@ -14,7 +14,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.power import gate
 from wattlease.control.power.admission import harm
 from wattlease.control.power.agenda import Agenda
-from wattlease.control.power.bands import Band
+from wattlease.control.power.bands import ORDERED_FOR_S, Band
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.standby import least_warning_s
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -25,6 +25,8 @@ LEAST_W = 1.0
 """A drop may be larger than the load. A level must still be above zero, for ratios to it."""
 LEVELS = 128
 """So many are considered between an order and its promise, which takes seven tries."""
+SPARED_FOR_S = ORDERED_FOR_S + 30.0
+"""Further than the agenda looks, so that a limit is eased before it shows a promise as at risk."""
 
 
 def promise_firm_part(event: EventRecord, snapshot: SiteSnapshot) -> None:
@@ -61,12 +63,14 @@ def spare_other_promises(event: EventRecord, limit: Limit, agenda: Agenda) -> No
 
 
 def harmless_under_floor_w(band: Band, agenda: Agenda) -> float:
-    """The same for a standing limit: how far under its floor a mandatory limit may be pursued."""
+    """The same for a standing limit: how far under its floor a mandatory limit may be pursued.
+
+    This is asked again each second, so only promises that are near need to be spared.
+    """
 
     def taken_to(level_w: float | None) -> Agenda:
-        bands = (
-            replace(x, ordered_w=level_w) if x.id == band.id else x for x in agenda.standby.bands
-        )
+        taken = replace(band, ordered_w=level_w, ordered_for_s=SPARED_FOR_S)
+        bands = (taken if x.id == band.id else x for x in agenda.standby.bands)
         return agenda.standing(agenda.standby._replace(bands=tuple(bands)))
 
     def objection(level_w: float) -> Limit | None:

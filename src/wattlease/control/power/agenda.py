@@ -96,8 +96,12 @@ class Agenda:
         if not self.standby.claims:
             return []
         parking = {x.need.limit.id: x.ready_by for x in reversed(self.slots_by_due)}
-        floors = (x.under_load(self.floor_cache, self.standby.load_w) for x in self.standby.bands)
+        floors = (x.under_load(self.floor_cache, self.standby.load_w) for x in self._band_layers)
         return rooms(self.standby, self.floor_cache, [*self.limits, *floors], parking, self.lead_s)
+
+    @cached_property
+    def _band_layers(self) -> list[Band]:
+        return [layer for band in self.standby.bands for layer in band.layers(self.floor_cache)]
 
     @cached_property
     def band_rooms(self) -> list[Headroom]:
@@ -275,7 +279,7 @@ class Agenda:
         scope = need.limit.scope
         if scope not in self._paused and need.count:
             pausing = [x for x in self.limits if x.meets(scope) and not self._gentle(x)]
-            bands = (band for band in self.standby.bands if band.limit.meets(scope))
+            bands = (band for band in self._band_layers if band.limit.meets(scope))
             pausing += (band.limit for band in bands if band.may_pause(self.floor_cache))
             self._paused[scope] = merged((self._parked_by(x), x.end) for x in pausing)
         more = [(self._parked_by(draft), draft.end)] if draft and draft.meets(scope) else []

@@ -16,6 +16,9 @@ from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.timing import Timing
 
 LEAST_SHED_S = 0.01
+ORDERED_FOR_S = 300.0
+"""How far ahead a mandatory limit under the floor is taken to last. It is eased in time for any
+promise that is further off, and this leaves ample slack for failovers on the way back up."""
 
 
 def shed_s(deadline_s: float, timing: Timing) -> float:
@@ -35,6 +38,7 @@ class Band(Claim):
     floor_w: float
     ordered_w: float | None = None
     """The mandatory limit under the floor that it has taken, if any."""
+    ordered_for_s: float = ORDERED_FOR_S
 
     @cached_property
     def limit(self) -> Limit:
@@ -51,6 +55,18 @@ class Band(Claim):
             standing=True,
             moving=True,
         )
+
+    def layers(self, floor_cache: FloorCache) -> "tuple[Band, ...]":
+        """How low it may hold its scope, and until when.
+
+        That is its floor for its whole period. It is an ordered level only for the next minutes,
+        and then for as long as the ramp may need to bring the load back.
+        """
+        if self.ordered_w is None:
+            return (self,)
+        [(since, until)], (_, ramp_s) = self.periods, floor_cache.ramp_times_s
+        back_by = max(since, floor_cache.snapshot.now) + self.ordered_for_s + ramp_s
+        return replace(self, ordered_w=None), replace(self, periods=[(since, min(until, back_by))])
 
     def under_load(self, floor_cache: FloorCache, site_load_w: float) -> Limit:
         """With a baseline, from which follows how much it may take from a reserve."""
