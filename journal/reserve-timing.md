@@ -39,5 +39,22 @@ It does nothing for deadlines of 2.5 s or less, such as `droop` has. A failover 
 ## `called` afterwards
 
 One run on real processes, seed 7003, on a busy machine: accepted in 1.2 s, at its level in 0.36 s, but with a peak of 131% and a settled high of 121%, where an earlier commit had 119% and 104%.
-The first shot gave 125%, power then sank for 2 s as if caps were following the pauses, and it came back at under 0.2 MW a second. Many other changes lie between the two runs, and I did not bisect.
-The reach may play a part, though on 40 simulated servers the offer moves by only 3% between deadlines of 0.32 and 1 s.
+The first shot gave 125%, power then sank for 2 s as if caps were following the pauses, and it came back at under 0.2 MW a second.
+
+The leader's log has "capped 178 servers, paused 4001" at 0.56 s after the call, when the meter already showed 118%. Paused servers then rose from 6,800 to about 7,500, so most of those
+4,001 had been paused by the ladder, and the leader had not heard so. It waits a fixed 0.4 s for answers. The governor's own pauses bring the lowest cap, which explains the sinking.
+
+I tried this on a simulated copy with a sixteenth of the servers, seed 1, one run each. Figures are the drop, as a share of what is owed.
+
+| | at 1 s | at 4 s | at 11 s | paused by the governor's first orders |
+| --- | --- | --- | --- | --- |
+| `48b83f74` | 119% | 117% | 113% | not counted |
+| now | 119% | 119% | 114% | 0 |
+| a reach of 0.5 s, which was my first guess | 119% | 119% | 114% | 0 |
+| relays' reports 0.6 s late, which delays the news of the trigger too | 119% | 119% | 114% | 0 |
+| **60% of the servers answer 0.55 s late** | 130% | 141% | 129% | 413 |
+| the same, with a wait of 0.75 s | 119% | 119% | 113% | 0 |
+
+So busy cores set it off, and the fixed wait is the cause. The copy comes back more slowly than the whole site did, so it says nothing about the aim of 105%.
+A longer wait has a price: the leader's orders are the last defence against faults beyond the budget, and after 0.75 s they no longer land within a deadline of 1 s.
+That has to be weighed on real processes, so the wait is unchanged for now.

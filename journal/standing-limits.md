@@ -55,3 +55,17 @@ The model replays the 3,655 pulses of a real run against the book's arithmetic. 
 The branch is not merged, since it changes every recovery from slices and its last form has not run at full size.
 Nor is it enough for 6.5%, which needs about 0.4 MW/s. The swings' claim is what is left. Capping the large gangs at their troughs while the queue is long would free it,
 and by arithmetic gives about 6%. It was not built: it slows the most valuable jobs by about as much work as the quicker rise wins back.
+
+## A mandatory limit and far promises
+
+**Problem.** With a floor of 70 kW, a load of 77 kW and a reserve booked 30 days ahead, a mandatory limit of 40 kW gave about 60 kW on real processes. The gate was asked about the ordered level for the standing limit's whole period.
+
+| option | against |
+| --- | --- |
+| Leave far promises out of that one question | The agenda would still show them as at risk. Reasoned, not built |
+| Work out when to come back up, and log it | New state, which every new booking would outdate. Reasoned, not built |
+| **The agenda takes the ordered level to last 5 minutes plus the ramp's time, and the floor after that** | A promise that is accepted later can also ease the limit, once it is near |
+
+The question is asked each second and looks 30 s further than the agenda does, so the limit is eased before any alarm. Parking and a reserve's baseline needed no rule of their own.
+
+**What I first missed.** After 30 minutes the baseline sinks to the limit, and the far reserve then showed as at risk. During such a limit, and for 5 minutes after it, booked reserves therefore count on the table of loads if that is higher. Offers still go by the baseline.
