@@ -28,7 +28,7 @@ No line says which sites took a share, since no line may come from a controller'
 
 ## The first runs
 
-`portfolio` passed its first run on real processes; the manual has the figures. A copy with 2,640 servers passed in the simulator. On real processes and four shared cores that copy never became steady, with no server of its largest site leased. The likely cause is want of CPU: its 51 controllers and 16 plants cost about as much as the full fleet's, whose controllers alone took 3.2 cores.
+`portfolio` passed its first run on real processes; [the figures are below](#earlier-runs-of-portfolio). A copy with 2,640 servers passed in the simulator. On real processes and four shared cores that copy never became steady, with no server of its largest site leased. The likely cause is want of CPU: its 51 controllers and 16 plants cost about as much as the full fleet's, whose controllers alone took 3.2 cores.
 
 Two mistakes were the rig's own. A site's record named the site of a local event, and its report read that number as a hall's. That passed unseen on sites with three halls, and crashed on one with two. And the simulator failed a fleet for refusing its own offer when a site had gone silent in between, though a silent site must count at its peak.
 
@@ -51,3 +51,15 @@ One process, with `scenarios/gigawatt.toml` and no agents, in CPU time on a busy
 | memory | 433 MB |
 
 So one plant can stand for the whole campus. Splitting a hall over machines was not built. By the 41 cores that 120,000 servers once took, less their relays, a hall of 18,750 needs about 5.5 cores, and so should fit on a machine of 8. That is an estimate from a release that did not encrypt.
+
+## Earlier runs of `portfolio`
+
+| `portfolio`, with `--seed 7101`, on 17 cores | every check passed |
+| --- | --- |
+| 15 MW in 10 s, with a link cut | accepted in 1.5 s; delivery 115.7%; 8.4% of the throughput lost |
+| the booked offer, as the largest site loses every controller | 32.3 of 78.3 MW; accepted in 154 ms; delivery 120.6% |
+| the fleet's leader | 0.16 cores, 102 MB |
+| all daemons, without the plants | 8.2 cores |
+| from the start until every site was steady | 344 s |
+
+`48b83f74` passed on seed 930001, with an offer of 32.3 MW. Its first event delivered 115.6%, and lost 9.0%. [The manual](../docs/fleet-drills.md#measured) has the latest run, which lost 10.5% on another seed.
