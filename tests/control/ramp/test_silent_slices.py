@@ -1,8 +1,14 @@
+import lzma
+from pathlib import Path
+
+import msgspec
 import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
 from tests.known.marks import require
+from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 
@@ -40,3 +46,12 @@ def test_a_cut_off_server_that_may_still_be_slicing_keeps_its_claim(unsure):
     pulse_w = np.ptp([each.site_w for each in cluster.samples[-60:]])
     require(pulse_w > 3000, "the job is no longer sliced")
     assert live.leader.ramp.book.standing.ripple_w >= pulse_w
+
+
+@pytest.mark.full
+@pytest.mark.virtual
+def test_cancelled_jobs_leave_room_for_the_slices_of_a_silent_server():
+    """Four jobs are cancelled at once, while a server whose agent is dead goes on slicing."""
+    packed = Path(__file__).with_name("cancels_beside_silent_slices.json.xz").read_bytes()
+    plan = msgspec.json.decode(lzma.decompress(packed), type=SimPlan)
+    assert Run(plan).play().violations == []

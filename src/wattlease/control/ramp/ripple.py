@@ -65,6 +65,11 @@ class SiteRipple:
         peak_w = float(self.shapes_w.max()) + self._blur_w if self.shapes_w.any() else 0.0
         return peak_w + self._stuck_w
 
+    @cached_property
+    def doubt_w(self) -> float:
+        """The most by which silent servers can make it larger than the known slices do."""
+        return float(max(map(np.ptp, _doubts_w(self._snapshot, self._run)), default=0.0))
+
     def is_good_moment(self, one: Raises, needed: bool) -> bool:
         """Whether this raise, given now, fits beside each shape.
 

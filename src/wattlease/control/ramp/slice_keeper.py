@@ -87,11 +87,13 @@ class SliceKeeper:
         self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
     ) -> tuple[bool, ShiftOrders | None]:
         """A sliced job that is stopped leaves a gap, as one that is released does."""
-        stopping, room_w = snapshot.allocations.stopping, snapshot.slices_room_w
+        stopping = snapshot.allocations.stopping
         waiting = ripple.slicing & stopping & snapshot.current
         waiting &= self._may_stop != snapshot.allocations.token
         if not waiting.any() or np.any(snapshot.former_slices_w(WHOLE_SITE)):
             return False, None
+        # Silent servers may be slicing too, and the pulses below leave them out.
+        room_w = max(snapshot.slices_room_w - ripple.doubt_w, 0.0)
         rows, pulses = np.flatnonzero(snapshot.units.tally(waiting)), ripple.lasting
         ripple_w, site = pulses.ripple_w(), snapshot.inventory.site
         if len(order := release_order(pulses[rows], ripple_w, site, room_w=room_w)):
