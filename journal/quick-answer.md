@@ -57,3 +57,6 @@ But both trips are limited by the CPU of relays and agents, so the orders would 
 
 A server that has not answered this leader counts as running with no cap, since the last leader may have raised it. On a site at rest that is what it does anyway, so nothing is lost.
 Under a limit it would make the plan pause far too much. So the roll is called first unless the relays show 94% of the servers leased, and either free or empty.
+
+With the leader killed and no other load, a 10 s event then took 253, 235 and 209 ms, against 241, 257 and 251 with the roll call first. Frozen, it took 344, 338 and 662, against 417, 402 and 376.
+These were separate runs, so the gain is at most a few tens of milliseconds. Quicker relays, on a quieter host, had already cut the roll call from 220 ms to 80. Of what is left, 70 ms pass before the relays have the new leader's table, and 90 more before its first orders.
