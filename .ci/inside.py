@@ -47,6 +47,8 @@ def give_way():
 
 def main(priority, report, *command):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    # Open MPI names its shared memory by process id, and two tasks can have the same ids.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
     cores, stalls = os.sched_getaffinity(0), []
     began, idle_before_s = time.monotonic(), idle_s(cores)
     if priority == "idle":

@@ -95,3 +95,8 @@ start as the expected load leaves room for. The run is now bound by CPU time, ab
 | --- | --- | --- |
 | the first with the new leader and fleets | 13.9, without the lowest versions | 92. Sixty were one table of odd requests that lacked the fleet's fields. Two installs raced to make the same folder, which is mended. |
 | `69c3a08` | 16.2, beside other work | 11. Five were one test's set-up; [three are described apart](old-and-new-leader.md). |
+
+## Two tasks with the same process ids
+
+Two LAMMPS tests once crashed within 70 ms of each other, both in their reference runs, which use no part of wattlease. Each task has process ids of its own, but all shared `/dev/shm` and `/tmp`,
+where Open MPI names its files by process id. Started in pairs on purpose, six runs of six failed. With places of their own, none did. Each task now has its own `/dev/shm`, and each test its own folder for Open MPI.

@@ -17,6 +17,11 @@ MPI_ON_LOOPBACK = {
 }
 
 
+def mpi_env(yard: Yard) -> dict[str, str]:
+    """Open MPI names its folder by process id, which a test in another namespace may have too."""
+    return MPI_ON_LOOPBACK | {"OMPI_MCA_orte_tmpdir_base": str(yard.results)}
+
+
 def lammps(yard: Yard, result: str, steps: int, workload: str = "w") -> JobSpec:
     script = yard.folder / "examples/lammps/in.melt"
     command = ("mpirun", "-np", "2", "lmp", "-in", str(script), "-var", "steps", str(steps))
@@ -24,7 +29,7 @@ def lammps(yard: Yard, result: str, steps: int, workload: str = "w") -> JobSpec:
     check = yard.check("lammps", "melt.restart")
     rule = ExitCheckpoint(("melt.restart",), command, stop_file="stop", check=check)
     return JobSpec(
-        workload, command, pause="freeze", checkpoint="exit", on_exit=rule, env=MPI_ON_LOOPBACK
+        workload, command, pause="freeze", checkpoint="exit", on_exit=rule, env=mpi_env(yard)
     )
 
 

@@ -595,6 +595,7 @@ def test_an_event_slices_an_mpi_job_which_gives_the_right_result(yard, tmp_path)
     lammps = examples.lammps(yard, "slurm.dump", steps=LAMMPS_STEPS)
     mpi = "mpirun --allow-run-as-root --map-by node --bind-to none --mca btl self,tcp"
     mpi += " --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo "
+    mpi += f"--mca orte_tmpdir_base {yard.results} "
     mpi += shlex.join(lammps.command[3:])
     with adapted_site(yard, tmp_path) as (box, slurm, start_adapter):
         adapter = subprocess.Popen(start_adapter)
