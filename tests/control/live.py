@@ -24,11 +24,14 @@ DAY_S = 86_400
 
 
 class LiveSite:
-    def __init__(self, servers=20, sections=None, parts=PRODUCTION, changeable=False, **tables):
+    def __init__(
+        self, servers=20, sections=None, parts=PRODUCTION, changeable=False, control=None, **tables
+    ):
         run = Run(SimPlan(site(servers, **tables)), parts)
         self.world, self.cluster = run.world, run.cluster
         if changeable:
-            self.cluster.site = _addressed(self.cluster.site)
+            self.cluster.site = replace(_addressed(self.cluster.site), control=control)
+            self.cluster.log_oracle.shadow_asked = control is not None
         if sections or changeable:
             self.cluster.site = replace(self.cluster.site, sections=sections or {})
             for controller in self.cluster.controllers:

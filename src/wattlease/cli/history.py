@@ -6,13 +6,18 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.connection import ConfigOption, connect
-from wattlease.cli.terminal import Format, FormatOption, show, table
+from wattlease.cli.terminal import Format, FormatOption, show, table, warn
 from wattlease.cli.wording import at_most, duration, power
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
 
     from wattlease.model.chronicle import HourView
+
+IN_SHADOW = (
+    "Servers in shadow mode count here only by their caps, since their jobs' stops are yet to be "
+    "measured. `wattlease offer` shows what those would add."
+)
 
 
 def command(
@@ -32,6 +37,8 @@ def command(
         for back in range(days, 0, -STEP):
             since = until - timedelta(days=back)
             hours += client.history(since, min(since + timedelta(days=STEP), until))
+        if client.status().control:
+            warn(IN_SHADOW)
     if csv:
         from wattlease.reports.statement import history_csv
 

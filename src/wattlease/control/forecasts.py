@@ -13,7 +13,7 @@ from wattlease.control.plan.levels import aims_w, levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
-from wattlease.control.power.rehearsal import has_shadow, under_control
+from wattlease.control.power.rehearsal import WouldBeFirm, has_shadow, once_measured, under_control
 from wattlease.control.power.slots import Need
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -38,9 +38,11 @@ class Forecaster:
         """What a refused request would get but for shadow mode. None if that is not why."""
         if not has_shadow(snapshot.inventory, limit.scope) or limit.due <= snapshot.now:
             return None
-        agenda = under_control(self.agendas.current(snapshot))
+        controlled = under_control(self.agendas.current(snapshot))
+        agenda = once_measured(controlled)
         admission = events.admission(event, limit, agenda)
-        feasible_w, reason = admission.offer()
+        as_it_stands = events.admission(event, limit, controlled)
+        feasible_w, reason, _ = WouldBeFirm.of(as_it_stands, admission)
         accepted = not snapshot.unmetered(limit.scope)
         accepted = accepted and admission.accepts()
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6

@@ -5,10 +5,10 @@ from random import Random
 
 import numpy as np
 
-from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, enough, fitting
 from wattlease.control.decisions import Decisions
 from wattlease.control.metering.tries import Tries
+from wattlease.control.power.measurable import measurable, readable, resume_steps_w
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import JUST_RAISED
@@ -18,7 +18,6 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
 from wattlease.model.leases import Phase
-from wattlease.model.site import TARGET_SLACK
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
@@ -43,8 +42,6 @@ NEARLY_ALL = 0.9
 """Of the ramp's room. Jobs that are starting always have a little of it."""
 SHARED_AGAIN_S = 1800.0
 """A shared server's tenants change, so its stop is measured again about this often."""
-LEAST_SPAN = 10
-"""A job that draws under this many of its meter's deviations above idle would show only noise."""
 
 
 @dataclass
@@ -192,7 +189,7 @@ class StopProber:
         sliced = snapshot.draws.sliced[heads] & ~snapshot.run[heads]
         if (sliced := sliced & self._tries.rested(snapshot.now)[heads]).any():
             rows = np.flatnonzero(
-                sliced & _readable(snapshot) & _at_work(snapshot, snapshot.unhindered)
+                sliced & readable(snapshot) & _at_work(snapshot, snapshot.unhindered)
             )
             for row in rows[np.argsort(-snapshot.units.size[rows])][:WATCHED_AT_ONCE].tolist():
                 self._ask(snapshot, row, pause=False)
@@ -210,10 +207,9 @@ class StopProber:
             return False
         asked = self._open | self._batch
         owed[units.row[[x for x in asked if allocations.head[x] >= 0]]] = False
-        steps_w = units.sum(snapshot.draws.high_w - snapshot.draws.rest_w)
+        steps_w = resume_steps_w(snapshot)
         room_w = self._ramp.sure_room_w(snapshot)
-        owed &= _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
-        owed &= _readable(snapshot) & (steps_w <= spare_w)
+        owed &= measurable(snapshot, steps_w, room_w) & (steps_w <= spare_w)
         shown = snapshot.unhindered | (self._passed_over & _at_its_cap(snapshot))
         shown &= snapshot.run & snapshot.running & ~snapshot.turns.uncapped
         able = owed & _at_work(snapshot, shown)
@@ -348,26 +344,6 @@ def _even(
         if all_w >= most_w or len(chosen) >= _at_once(snapshot):
             break
     return chosen, max(needed_w, 1.0) if chosen else 0.0
-
-
-def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask:
-    """A slice rises all at once. A frozen job comes back a server at a time, at its lowest cap."""
-    inventory, heads = snapshot.inventory, snapshot.units.heads
-    resume_w = inventory.min_cap_w[heads] - inventory.idle_w[heads]
-    sliced = snapshot.units.duty > 0
-    return np.where(sliced, steps_w < room_w, resume_w <= ramp_limit.largest_step_w(inventory.site))
-
-
-def _lone(snapshot: SiteSnapshot, steps_w: Floats) -> Mask:
-    """A large job with no other to fill the gaps between its slices. They could meet no target."""
-    sliced = snapshot.units.duty > 0
-    return sliced & (sliced.sum() == 1) & (steps_w > TARGET_SLACK * snapshot.top_w.sum())
-
-
-def _readable(snapshot: SiteSnapshot) -> Mask:
-    """The jobs that draw enough for their meters to show a stop."""
-    draws, noise = snapshot.likely, snapshot.ratings.meter_noise
-    return snapshot.units.tally(draws.low_w - draws.rest_w <= LEAST_SPAN * noise * draws.low_w) == 0
 
 
 def _at_its_cap(snapshot: SiteSnapshot) -> Mask:

@@ -76,6 +76,12 @@ def learn_wants(
     return JobWants(now if now - table.since > RELEARN_S else LONG_AGO, units, seen, most)
 
 
+def declared_swing(profiles: Profiles, allocations: FrozenAllocations) -> _Swing:
+    """What each job wants by its workload alone."""
+    workload = allocations.workload[allocations.units.parts.heads]
+    return _swinging(profiles.declared_w[workload], profiles.swing[workload], allocations)
+
+
 def _swinging(want_w: Floats, swing: Floats, allocations: FrozenAllocations) -> _Swing:
     """What runs on a server with no job in the ledger is unknown, and counts at the peak."""
     inventory, spread = allocations.inventory, allocations.units.parts.spread

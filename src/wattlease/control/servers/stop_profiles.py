@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.frozen import alias
 from wattlease.ledger.records import State
 from wattlease.ledger.stops import stop_kind
 from wattlease.model.site import Site
@@ -34,11 +35,20 @@ class StopProfiles:
         for kind in np.unique(kinds[old]).tolist():
             its = self._site.workloads[kind // 2]
             if samples := state.stops.get(stop_kind(its.server_type, its.name, bool(kind % 2))):
-                lag_s, left, overrun_s = np.array([x.measure.values for x in samples]).T
-                falls = overrun_s < NO_FALL.overrun_s
-                lag_s = lag_s[falls] if falls.any() else lag_s
-                usual = lag_s.max(), left.mean(), max(overrun_s.mean(), 0)
-                self.by_job[:, old & (kinds == kind)] = np.array(usual)[:, None]
+                measures = np.array([x.measure.values for x in samples]).T
+                self.by_job[:, old & (kinds == kind)] = _usual(measures)
+
+    def foreseen(self, jobs: Mask, workload: Ints, sliced: Mask) -> "StopProfiles":
+        """As if these unmeasured jobs had been measured. No promise may rest on it.
+
+        Each stops like the measured jobs of its workload, or as rated if there is none.
+        """
+        later, kinds = alias(self), 2 * workload + sliced
+        later.unknown, later.by_job = self.unknown & ~jobs, self.by_job.copy()
+        for kind in np.unique(kinds[jobs]).tolist():
+            measures = self.by_job[:, ~self.unknown & (kinds == kind)]
+            later.by_job[:, jobs & (kinds == kind)] = _usual(measures) if measures.size else 0.0
+        return later
 
     def of(self, measure: StopMeasure | None, sliced: bool) -> StopMeasure:
         """No slice is narrower than its length, though a slow meter can make it look so."""
@@ -54,3 +64,11 @@ class StopProfiles:
         spare_s = ahead_s - self._site.timing.reach_s
         useful = (lag_s < spare_s) & (overrun_s < NO_FALL.overrun_s)
         return max(min(settle_s + float(lag_s[useful].max(initial=0)), spare_s), settle_s)
+
+
+def _usual(measures: Floats) -> Floats:
+    """One column of figures that stands for all of these columns."""
+    lag_s, left, overrun_s = measures
+    falls = overrun_s < NO_FALL.overrun_s
+    lag_s = lag_s[falls] if falls.any() else lag_s
+    return np.array((lag_s.max(), left.mean(), max(overrun_s.mean(), 0)))[:, None]
