@@ -45,6 +45,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Governor`               prices, and the credit or debt of a window's mean so far
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
+  `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader
   `ReachProbe`             a measurement that is under way. The last result is logged
   `ScheduleDesk.*`         schedules that are being judged, which clients also send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the

@@ -1,10 +1,9 @@
-"""A firing gives too much if servers obey its trigger at once, but their answers are slow."""
+"""A firing gives no more if servers obey its trigger at once, but their answers are slow."""
 
 import pytest
 
-from tests.control.events.test_reserves import book
+from tests.control.events.test_reserves import book, highest_mw
 from tests.control.live import LiveSite
-from tests.known.marks import known
 from wattlease.model import api
 from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.scenario.schema import JobGroup
@@ -31,6 +30,19 @@ def deepest_drop_mw(slowest_s):
 
 
 @pytest.mark.slow
-@known("the governor waits only 0.4 s for the answers, and then sheds for the rest again")
-def test_answers_that_take_up_to_600_ms_make_a_firing_no_deeper():
-    assert deepest_drop_mw(0.6) < 1.03 * deepest_drop_mw(0.0)
+def test_answers_that_take_up_to_800_ms_make_a_firing_no_deeper():
+    assert max(deepest_drop_mw(0.6), deepest_drop_mw(0.8)) < 1.03 * deepest_drop_mw(0.0)
+
+
+@pytest.mark.slow
+def test_servers_that_never_answer_a_trigger_are_made_up_for_even_past_the_budget():
+    live = LiveSite(SERVERS)
+    cluster, before_mw = live.cluster, live.power_mw()
+    book(live, "r", mw := 0.3 * before_mw)
+    live.wait(3)
+    cluster.network.conditions += [
+        NetworkConditions(node=server.name, loss=1.0) for server in cluster.servers[::3]
+    ]
+    live.send(api.CallReserve("r", "call"))
+    live.wait(2.5)
+    assert highest_mw(live, 3) < before_mw - 0.95 * mw
