@@ -15,9 +15,9 @@ TRY_NATIVE = rm -rf $(VENV)/native && mkdir $(VENV)/native && cp $(NATIVE) $(VEN
 	|| $(if $(NATIVE_REQUIRED),{ cat $(VENV)/native.log; false; },echo "Going on without the optional native module. $(VENV)/native.log says why.")
 
 # The tests run side by side, so numpy's own threads would only take their cores.
-test test-lowest test-all: export OPENBLAS_NUM_THREADS = 1
+test test-lowest test-all test-kubernetes: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo test test-lowest test-all fuzz-native lint lint-rules lint-format lint-types lint-imports clean
+.PHONY: demo test test-lowest test-all test-kubernetes fuzz-native lint lint-rules lint-format lint-types lint-imports clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
@@ -31,8 +31,11 @@ test-lowest: $(LOWEST)/installed
 # The full tests start whole clusters.
 test-all: CORES_PER_WORKER = 2
 test-all: MOST_WORKERS = 12
-test-all: $(VENV)/installed-all .venv/kubernetes/installed
+test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
+
+test-kubernetes: $(VENV)/installed-all .venv/kubernetes/installed
+	$(BIN)/pytest -qs tests/adapters/kubernetes/real_clusters.py $(ARGS)
 
 fuzz-native: $(VENV)/installed-test
 	mkdir -p out/fuzz

@@ -169,6 +169,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [device-faults](device-faults.md): one boundary for drivers' faults, hung chips, and relays' names.
 - [shared-servers](shared-servers.md): a job for each shared server, amended as its tenants change.
 - [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
+- [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.
 - [dnp3](dnp3.md): the choice of library; success only after the commit; setpoints that come late.

@@ -58,8 +58,6 @@ and a gang with such a probe is never counted on for slices. And a pod that is d
 
 ## Left open
 
-Lone pods are still thawed when they restart against a probe, and any pod is when its kubelet ends it. With a third of 24 simulated servers thawed, power peaked 19% over a whole offer's target.
-Counting on no pod with a startup or liveness probe would close the first way, but would take every such pod's slices out of every offer, and leave the second way open.
-Leaving them sliced would keep the event, but the probe would kill them again and again. Neither was built.
+Lone pods were still thawed when they restarted against a probe, and any pod when its kubelet ended it. [Sliced for life](pods-sliced-for-life.md) ends that, and with it the rules above for restarts and for gangs with probes.
 
 Pods that were already waiting for a node when the gate closed start unasked. Holding them needs a taint, with a right to patch nodes, and would hold other namespaces' pods too.

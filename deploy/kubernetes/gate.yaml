@@ -61,8 +61,20 @@ spec:
         || !oldObject.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
     - message: a promise to the grid counts on how this pod may be paused
       expression: >-
-        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s'].all(key,
+        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s', 'wattlease/start-s'].all(key,
         object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
+    - message: a promise to the grid counts on slicing this pod, and a deadline or a DaemonSet as its owner would end that
+      expression: >-
+        has(object.spec.activeDeadlineSeconds) == has(oldObject.spec.activeDeadlineSeconds)
+        && (!object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node'])
+        || oldObject.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node']))
+    - message: a promise to the grid counts on slicing this pod with the gang that it is in
+      expression: >-
+        oldObject.spec.?nodeName.orValue('') == '' || ['wattlease/gang', 'kueue.x-k8s.io/pod-group-name',
+        'jobset.sigs.k8s.io/jobset-name', 'training.kubeflow.org/job-name', 'scheduling.k8s.io/group-name',
+        'volcano.sh/job-name', 'kueue.x-k8s.io/workload'].all(key,
+        object.metadata.?labels[?key].orValue('') == oldObject.metadata.?labels[?key].orValue('')
+        && object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

@@ -1,5 +1,6 @@
-# A pod stays sliced while it is deleted, so its save takes longer. This lengthens each new pod's
-# grace period to match, and keeps the one that it asked for in the annotation wattlease/grace-s.
+# A pod stays sliced while it starts and while it is deleted, so both take longer. This lengthens
+# each new pod's grace period to match, and the probes that time its containers' starts. The times
+# that the pod asked for are kept in the annotations wattlease/grace-s and wattlease/start-s.
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicy
 metadata: {name: wattlease-grace}
@@ -21,10 +22,6 @@ spec:
         object.metadata.?annotations[?'wattlease/pause'].orValue('slice') in ['slice', 'freeze']
         && !object.spec.?priorityClassName.orValue('').startsWith('system-')
         && !object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node'])
-    - name: needs-more-time
-      expression: >-
-        object.spec.?terminationGracePeriodSeconds.orValue(30) > 1
-        && !object.metadata.?annotations[?'wattlease/grace-s'].hasValue()
   variables:
     - name: asked
       expression: object.spec.?terminationGracePeriodSeconds.orValue(30)
@@ -34,15 +31,45 @@ spec:
       expression: >-
         double(variables.wish.matches('^0?[.]0?[1-9][0-9]*$')
         ? variables.wish : params.data['least-run.' + request.namespace])
+    - name: timedByKind  # For each container, the probe that times its start.
+      expression: >-
+        ['containers', 'initContainers'].map(kind, dyn(object).spec[?kind].orValue([]).transformList(
+          index, it, has(it.startupProbe) || has(it.livenessProbe), {
+            'path': dyn('/spec/' + kind + '/' + string(index) + (has(it.startupProbe) ? '/startupProbe/' : '/livenessProbe/')),
+            'isStartup': dyn(has(it.startupProbe)),
+            'probe': has(it.startupProbe) ? it.startupProbe : it.livenessProbe
+          }))
+    - name: timed
+      expression: variables.timedByKind[0] + variables.timedByKind[1]
+    - name: toStart
+      expression: >-
+        variables.timed.map(it, int(it.probe.?initialDelaySeconds.orValue(0)
+        + it.probe.periodSeconds * it.probe.failureThreshold)).max()
+    - name: toStartInSlices
+      expression: int(double(variables.toStart) / variables.leastRun) + 4
+  # Each 4 s are for rounding, and for a clock that starts just as a stall begins.
   mutations:
-    - patchType: ApplyConfiguration
-      applyConfiguration:
-        # The 4 s are for rounding, and for a deletion that comes just as a stall begins.
+    - patchType: JSONPatch
+      jsonPatch:
         expression: >-
-          Object{
-            metadata: Object.metadata{annotations: {'wattlease/grace-s': string(variables.asked)}},
-            spec: Object.spec{terminationGracePeriodSeconds: int(double(variables.asked) / variables.leastRun) + 4}
-          }
+          variables.asked <= 1 || object.metadata.?annotations[?'wattlease/grace-s'].hasValue() ? [] :
+          (has(object.metadata.annotations) ? [] : [JSONPatch{op: 'add', path: '/metadata/annotations', value: {}}]) + [
+            JSONPatch{op: 'add', path: '/metadata/annotations/wattlease~1grace-s', value: string(variables.asked)},
+            JSONPatch{op: 'add', path: '/spec/terminationGracePeriodSeconds',
+              value: int(double(variables.asked) / variables.leastRun) + 4}]
+    # A startup probe gets more tries, so a container that starts quickly is ready as soon as ever.
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          size(variables.timed) == 0 || object.metadata.?annotations[?'wattlease/start-s'].hasValue() ? [] :
+          (has(object.metadata.annotations) ? [] : [JSONPatch{op: 'add', path: '/metadata/annotations', value: {}}])
+          + [JSONPatch{op: 'add', path: '/metadata/annotations/wattlease~1start-s', value: string(variables.toStart)}]
+          + variables.timed.map(it, it.isStartup
+            ? JSONPatch{op: 'add', path: it.path + 'failureThreshold',
+                value: variables.toStartInSlices / it.probe.periodSeconds + 2}
+            : JSONPatch{op: 'add', path: it.path + 'initialDelaySeconds', value: variables.toStartInSlices})
+          + variables.timed.filter(it, it.isStartup).map(it, JSONPatch{op: 'add', path: it.path + 'timeoutSeconds',
+              value: int(double(it.probe.timeoutSeconds) / (has(it.probe.exec) ? variables.leastRun : 1.0)) + 4})
 ---
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicyBinding

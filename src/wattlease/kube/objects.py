@@ -1,8 +1,6 @@
 """The few fields of Kubernetes objects that we read. All others are skipped as they are parsed."""
 
-from datetime import datetime
-
-from msgspec import Struct, field
+from msgspec import Struct
 
 _SUFFIXES = {"n": 1e-9, "u": 1e-6, "m": 1e-3, "k": 1e3, "M": 1e6, "Ki": 2**10, "Mi": 2**20}
 
@@ -46,6 +44,7 @@ class ContainerProbe(_Fields, frozen=True):
     timeout_seconds: int = 1
     period_seconds: int = 10
     failure_threshold: int = 3
+    termination_grace_period_seconds: int | None = None
 
 
 class ContainerResources(_Fields, frozen=True):
@@ -76,19 +75,12 @@ class PodSpec(_Fields, frozen=True):
     scheduling_gates: tuple[SchedulingGate, ...] = ()
 
 
-class RunningState(_Fields, frozen=True):
-    started_at: datetime | None = None
-
-
 class ContainerState(_Fields, frozen=True):
-    running: RunningState | None = None
     terminated: Present | None = None
 
 
 class ContainerStatus(_Fields, frozen=True):
     name: str
-    container_id: str = field(default="", name="containerID")
-    ready: bool = False
     started: bool | None = None
     state: ContainerState = ContainerState()
     last_state: ContainerState = ContainerState()

@@ -1,9 +1,15 @@
-"""Which pods may be sliced, and which must run in step. Adapter and nodes share these rules."""
+"""Which pods may be sliced, and which must run in step. Adapter and nodes share these rules.
+
+Offers count on a pod's slices, so nothing that happens to a pod may end them: it stays sliced while
+it starts, restarts, and is deleted or evicted. Kubernetes times all of those, and lets nobody add
+time to a pod that exists. So an admission policy adds it when the pod is created, and `objection`
+accepts only a pod that has enough. It never looks at a pod's status.
+"""
 
 import math
 import zlib
 
-from wattlease.kube.objects import ContainerProbe, ContainerStatus, Pod, PodCondition, PodContainer
+from wattlease.kube.objects import ContainerProbe, Pod, PodContainer
 from wattlease.model.slices import Pattern
 
 PREFIX = "kubernetes:"
@@ -26,6 +32,8 @@ ANSWER_S = 1.0
 GRACE_KEY = f"{OUR_KEYS}grace-s"
 """The running time that a pod needs to end in. An admission policy moves a new pod's grace period
 to this annotation, and gives it one that is long enough for as much running time in slices."""
+START_KEY = f"{OUR_KEYS}start-s"
+"""The running time that its containers need to start in. The same policy lengthens their probes."""
 AT_ONCE_S = 1
 """A grace period of no more than this is how Kubernetes is told not to wait for a save."""
 
@@ -53,20 +61,54 @@ def is_system_pod(pod: Pod) -> bool:
     )
 
 
-def objection(pod: Pod, pattern: Pattern) -> str | None:
-    """Why this pod may never be sliced by this pattern, if there is a reason."""
+def objection(pod: Pod, pattern: Pattern, kubelet_grace_s: int | None = None) -> str | None:
+    """Why this pod may never be sliced by this pattern, if there is a reason.
+
+    `kubelet_grace_s` is the most that its kubelet gives a pod which it ends by itself.
+    """
     if is_system_pod(pod):
         return "it is a system pod"
     if pod.spec.active_deadline_seconds is not None:
         return "its own activeDeadlineSeconds cannot be raised"
     if not _annotations_allow(pod.metadata.annotations, pattern):
         return "its annotations do not allow these slices"
-    if AT_ONCE_S < _grace_s(pod) < (needed_s := least_grace_s(pod, pattern)):
-        return f"to save in slices when it is deleted, it needs a grace period of {needed_s} s"
+    grace_s = least_grace_s(pod, pattern) if _grace_s(pod) > AT_ONCE_S else 0
+    if cuts_short(_grace_s(pod), grace_s):
+        return f"to save in slices when it is deleted, it needs a grace period of {grace_s} s"
+    if cuts_short(kubelet_grace_s, grace_s):
+        return f"to save in slices when its kubelet ends it, it needs kubelet_grace_s = {grace_s}"
     for container, _ in pod.lasting:
-        for probe in filter(None, (container.liveness_probe, container.readiness_probe)):
-            if probe.timeout_seconds < (needed_s := least_timeout_s(probe, pattern)):
-                return f"a probe of {container.name} needs timeoutSeconds: {needed_s}"
+        if lack := _probes_lack(container, pattern, grace_s) or _start_lack(
+            pod, container, pattern
+        ):
+            return f"a probe of {container.name} needs {lack}"
+    return None
+
+
+def cuts_short(given_s: float | None, needed_s: float) -> bool:
+    """Whether a grace period asks for a save, and leaves too little time for it."""
+    return given_s is not None and AT_ONCE_S < given_s < needed_s
+
+
+def _probes_lack(container: PodContainer, pattern: Pattern, grace_s: int) -> str | None:
+    probes = container.liveness_probe, container.readiness_probe, container.startup_probe
+    for probe in filter(None, probes):
+        if probe.timeout_seconds < (needed_s := least_timeout_s(probe, pattern)):
+            return f"timeoutSeconds: {needed_s}"
+        if cuts_short(probe.termination_grace_period_seconds, grace_s):
+            return f"terminationGracePeriodSeconds: {grace_s}"
+    return None
+
+
+def _start_lack(pod: Pod, container: PodContainer, pattern: Pattern) -> str | None:
+    """A startup probe times each start of its container. With none, the liveness probe does."""
+    if (probe := container.startup_probe or container.liveness_probe) is None:
+        return None
+    # The first try comes at any moment of the first period, so only the other periods are sure.
+    at_best_s = probe.initial_delay_seconds + probe.period_seconds * probe.failure_threshold
+    needed_s = _in_slices_s(_annotated_s(pod, START_KEY, at_best_s), pattern)
+    if at_best_s - probe.period_seconds < needed_s:
+        return f"to allow {needed_s} s for a start in slices"
     return None
 
 
@@ -78,10 +120,17 @@ def _grace_s(pod: Pod) -> int:
 
 def least_grace_s(pod: Pod, pattern: Pattern) -> int:
     """The grace period that gives it its time to save, even if it is deleted as a stall begins."""
-    said = pod.metadata.annotations.get(GRACE_KEY, "")
-    readable = said.isascii() and said.isdigit() and len(said) < 10
-    saving_s = int(said) if readable else pod.spec.termination_grace_period_seconds
-    return math.ceil(saving_s / pattern.duty + pattern.period_s - pattern.run_s)
+    saving_s = _annotated_s(pod, GRACE_KEY, pod.spec.termination_grace_period_seconds)
+    return _in_slices_s(saving_s, pattern)
+
+
+def _annotated_s(pod: Pod, key: str, if_unsaid_s: int) -> int:
+    said = pod.metadata.annotations.get(key, "")
+    return int(said) if said.isascii() and said.isdigit() and len(said) < 10 else if_unsaid_s
+
+
+def _in_slices_s(running_s: int, pattern: Pattern) -> int:
+    return math.ceil(running_s / pattern.duty + pattern.period_s - pattern.run_s)
 
 
 def least_timeout_s(probe: ContainerProbe, pattern: Pattern) -> int:
@@ -103,43 +152,6 @@ def _annotations_allow(annotations: dict[str, str], pattern: Pattern) -> bool:
     return gentle and annotations.get(f"{OUR_KEYS}pause", "slice") in ("slice", "freeze")
 
 
-def starts_against_a_probe(pod: Pod) -> bool:
-    """Whether a container of its, if it restarted now, would be killed for starting too slowly."""
-    probed = any(x.startup_probe or x.liveness_probe for x, _ in pod.lasting)
-    return probed and pod.metadata.deletion_timestamp is None
-
-
-def steady_from(pod: Pod) -> float:
-    """The Unix time from which it may be sliced. Infinite if that is not in sight.
-
-    Offers count on its slices, so they end only where a clock runs that nobody can put back.
-    A deletion is no such case: its grace period was lengthened when it was created.
-    """
-    if _is_ended_by_its_kubelet(pod):
-        return math.inf
-    if pod.metadata.deletion_timestamp is not None:
-        return 0.0
-    return max((_started_by(*each) for each in pod.lasting), default=0.0)
-
-
-def _is_ended_by_its_kubelet(pod: Pod) -> bool:
-    """A node that is short of memory, or shutting down, gives a grace period of its own."""
-    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
-    return ended in pod.status.conditions
-
-
-def _started_by(container: PodContainer, status: ContainerStatus) -> float:
-    """A first start is granted at full speed. A restart needs that only if a probe times it.
-
-    A liveness probe with no startup probe gives a container a fixed time to start in.
-    """
-    running, probe = status.state.running, container.liveness_probe
-    if not (probe or container.startup_probe):
-        has_run = status.started or status.state.terminated or status.last_state.terminated
-        return 0.0 if has_run else math.inf
-    if not (running and running.started_at and status.started):
-        return math.inf
-    if container.startup_probe or not probe:
-        return 0.0
-    start_s = probe.initial_delay_seconds + probe.period_seconds * probe.failure_threshold
-    return running.started_at.timestamp() + start_s
+def has_begun(pod: Pod) -> bool:
+    """Whether each of its containers has started at least once."""
+    return all(x.started or x.state.terminated or x.last_state.terminated for _, x in pod.lasting)

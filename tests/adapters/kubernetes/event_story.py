@@ -33,6 +33,9 @@ NODES = [server.name for server in Genesis(SITE).site.servers[:2]]
 DROP_MW = 0.018
 """The slices of five servers."""
 HOLD_S = 75
+KUBELET_GRACE_S = 200
+TIME_TO_START_S = 25
+"""What the probe of a container that starts in 10 s allows it, as its owner wrote it."""
 DDP = REPOSITORY / "tests/runner/programs/plain_ddp.py"
 SERVE = "echo ok > /tmp/index.html; exec httpd -f -p 80 -h /tmp"
 HTTP = {"httpGet": {"port": 80}, "periodSeconds": 2}
@@ -48,7 +51,8 @@ def sections(folder: Path) -> dict:
     for number, name in enumerate(NODES, 1):
         (folder / f"{name}.conf").symlink_to(Path(os.environ["D"], f"n{number}.conf"))
     paths = {"kubeconfig": f"{folder}/{{server}}.conf", "pod_cgroup_root": "/{server}"}
-    return {"kubernetes": {"namespaces": {"batch": {}}}, "jobs": paths | {"cgroups": False}}
+    kubernetes = {"namespaces": {"batch": {}}, "kubelet_grace_s": KUBELET_GRACE_S}
+    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False}}
 
 
 def mounting(*folders: str | Path) -> tuple[dict, dict]:
@@ -89,7 +93,8 @@ class EventStory:
 
     def figures(self) -> str:
         peak, jobs = max(self.power_mw) / self.event.target_mw, len(self.done_in_event)
-        return f"peak {peak:.1%} of the target, {jobs} Jobs done, {self.sliced_steps} sliced steps"
+        starts_s = [self.last_start_s(name) for name in ("starter", "crasher", "relapser")]
+        return f"{peak=:.1%} of the target, {jobs=} done, {self.sliced_steps=}, {starts_s=}"
 
     def was_sliced(self, name: str) -> list[bool]:
         """For each pod whose name begins so."""
@@ -102,9 +107,9 @@ class EventStory:
         path = self.folder / f"rank{rank}"
         return path.read_text("utf-8") if path.exists() else ""
 
-    def frozen_now(self) -> set[str]:
+    def frozen_now(self, *nodes: str) -> set[str]:
         frozen = set()
-        for node in NODES:
+        for node in nodes or NODES:
             for uid, path in NodePods(PodAccess("", node)).cgroups().items():
                 with suppress(OSError):
                     frozen.update([uid] * int((path / "cgroup.freeze").read_bytes()))
@@ -130,17 +135,28 @@ class EventStory:
         spec = self._spec(script, container, affinity=affinity, **volumes)
         return job("gang", spec, completionMode="Indexed", completions=2, parallelism=2)
 
-    def _slow_starter(self, name: str, then: str) -> dict:
-        probe = {"startupProbe": {"httpGet": {"port": 80}, "periodSeconds": 1}}
-        probe["startupProbe"]["failureThreshold"] = 25
-        script = f"{work(10)}; echo ok > /tmp/index.html; httpd -p 80 -h /tmp; {then}"
-        return pod(name, self._spec(script, probe))
+    def _slow_starter(self, name: str, kind: str = "startupProbe") -> dict:
+        """It notes when each start begins and ends, and exits when it finds its `.crash` file."""
+        action = {"httpGet" if kind == "startupProbe" else "tcpSocket": {"port": 80}}
+        probe = action | {"periodSeconds": 1, "failureThreshold": TIME_TO_START_S}
+        note = f"date +%s >> {name}.starts"
+        script = (
+            f"{note}; {work(10)}; echo ok > /tmp/index.html; httpd -p 80 -h /tmp; {note};"
+            f"until rm {name}.crash 2>/dev/null; do sleep 0.5; done"
+        )
+        return pod(name, self._spec(script, {kind: probe}))
+
+    def last_start_s(self, name: str) -> int:
+        *_, began, ended = map(int, (self.folder / f"{name}.starts").read_bytes().split())
+        return ended - began
 
     def _fill_the_site(self) -> None:
         client, spec = self.box.client, self._spec
         patient = dict.fromkeys(("livenessProbe", "readinessProbe"), HTTP | {"timeoutSeconds": 3})
         command = {"exec": {"command": ["sh", "-c", work(1)]}, "timeoutSeconds": 4}
         saver = f"trap '{work(8)}; touch saved; exit' TERM; while :; do sleep 0.2; done"
+        freezable = pod("freezable", spec(SERVE, patient))
+        freezable["metadata"]["annotations"] = {"wattlease/pause": "freeze"}
         for manifest in (
             self._gang(),
             replicated("Deployment", "patient", spec(SERVE, patient), replicas=2),
@@ -149,7 +165,9 @@ class EventStory:
             pod("exec", spec("sleep 9999", {"livenessProbe": command | {"periodSeconds": 5}})),
             pod("saver", spec(saver, terminationGracePeriodSeconds=20, nodeName=NODES[0])),
             pod("restarter", spec("until rm restart 2>/dev/null; do sleep 0.5; done")),
-            self._slow_starter("crasher", "until rm crash 2>/dev/null; do sleep 0.5; done"),
+            self._slow_starter("crasher"),
+            self._slow_starter("relapser", "livenessProbe"),
+            freezable,
         ):
             create(manifest)
         create(pod("outsider", spec("sleep 9999")), "--namespace=default")
@@ -189,7 +207,7 @@ class EventStory:
             time.sleep(0.13)
 
     def _go_through_the_event(self, active: subprocess.Popen) -> None:
-        create(self._slow_starter("starter", "sleep 9999"))
+        create(self._slow_starter("starter"))
         create(job("timed", self._spec(work(25)), activeDeadlineSeconds=45))
         own_deadline = self._spec(work(12), activeDeadlineSeconds=35, restartPolicy="Never")
         create(pod("hurried", own_deadline))
@@ -200,17 +218,25 @@ class EventStory:
         self.box.begin_fault("kill", NODES[0])
         procfs.send(self._slicers(NODES[0])[:1], signal.SIGKILL)
         kubectl("delete", "pod/saver", "--wait=false")
-        (self.folder / "crash").touch()
-        (self.folder / "restart").touch()
+        for name in ("crasher.crash", "relapser.crash", "restart"):
+            (self.folder / name).touch()
         self._come_and_go(range(3, 4))
         looks = self._frozen_looks[self._uids["saver"]]
         self._come_and_go(range(4, 6))
         self.saved_in_slices = self._frozen_looks[self._uids["saver"]] > looks
         self.box.end_fault("kill", NODES[0])
-        self._come_and_go(range(6, 14))
+        self._come_and_go(range(6, 10))
+        self._kill_both_slicers_in_a_stop(NODES[1])
+        self._come_and_go(range(10, 14))
         self.sliced_steps = self.gang_steps() - first_step
         jobs = get("jobs")["items"]
         self.done_in_event = {x["metadata"]["name"] for x in jobs if x["status"].get("succeeded")}
+
+    def _kill_both_slicers_in_a_stop(self, node: str) -> None:
+        slicers = self._slicers(node)
+        eventually(lambda: not self.frozen_now(node))
+        eventually(lambda: self.frozen_now(node))
+        procfs.send(slicers, signal.SIGKILL)
 
     def _slicers(self, node: str) -> list[procfs.Process]:
         folders = {x: procfs.variable(x.pid, FOLDER_VARIABLE) or b"" for x in procfs.everything()}
@@ -227,6 +253,7 @@ class EventStory:
         (self.folder / "stop").touch()
         with suppress(PermissionError):  # A test says which has failed.
             kubectl("wait", "--for=condition=Complete", "jobs", "--all", "--timeout=90s")
+            kubectl("wait", "--for=condition=Ready", "pod/starter", "pod/crasher", "--timeout=90s")
         self._note_pods()
 
     def _note_pods(self) -> None:

@@ -1,9 +1,10 @@
-"""The adapter with a real API server and a fake leader. `test_real_kubernetes.py` runs these."""
+"""The adapter with a real API server and a fake leader. `real_clusters.py` runs these."""
 
 import subprocess
 import sys
 import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +14,10 @@ from tests.runner.harness import eventually
 from wattlease.adapters.kubernetes.adapter import KubeMirrors, KubernetesAdapter
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
 from wattlease.kube.client import KubeApi, KubeRefusalError
-from wattlease.kube.objects import KubeObject
+from wattlease.kube.objects import KubeObject, Pod
+from wattlease.kube.pods import GANG_KEYS, objection
+from wattlease.model.jobs import JobSpec
+from wattlease.model.slices import pattern_of
 
 SITE = replace(site_with({}), sections={"kubernetes": {"namespaces": {"batch": {}}}})
 SLEEP = "sleep 9999"
@@ -111,6 +115,50 @@ def test_a_new_pod_that_may_be_sliced_has_its_grace_period_lengthened(rig):
     assert grace_of_a_new_pod(10, pause="never") == (10, None)
     assert grace_of_a_new_pod(10, "--namespace=default") == (10, None)
     assert grace_of_a_new_pod(0) == (0, None)
+
+
+@pytest.mark.parametrize("least_run", [0.02, 0.25, 0.9])
+def test_a_new_pod_is_lent_the_time_to_start_in_slices(rig, least_run):
+    rig.until(lambda: grace_of_a_new_pod(30)[1])
+    http, command = {"httpGet": {"port": 80}}, {"exec": {"command": ["true"]}}
+    patient = http | {"timeoutSeconds": 4, "initialDelaySeconds": 60}
+    probes = [
+        {},
+        {"startupProbe": http | {"periodSeconds": 7}, "livenessProbe": patient},
+        {"livenessProbe": patient},
+        {"startupProbe": command | {"failureThreshold": 1}, "restartPolicy": "Always"},
+    ]
+    *containers, sidecar = (
+        pod_spec(SLEEP, each | {"name": f"c{number}"})["containers"][0]
+        for number, each in enumerate(probes)
+    )
+    new = pod("trial", {"containers": containers, "initContainers": [sidecar]})
+    new["metadata"]["annotations"] = {"wattlease/least-run": str(least_run)}
+    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
+    made = msgspec.convert(create(new, "--dry-run=server"), Pod)
+    assert objection(made, pattern) is None
+    assert made.metadata.annotations["wattlease/start-s"] == "90"
+    assert made.spec.containers[1].liveness_probe.initial_delay_seconds == 60
+    new["metadata"]["annotations"]["wattlease/start-s"] = "90"
+    assert "probe" in objection(msgspec.convert(create(new, "--dry-run=server"), Pod), pattern)
+
+
+def test_while_the_gate_is_closed_no_edit_may_end_a_running_pods_slices(rig):
+    create(pod("busy", pod_spec(SLEEP, nodeName="g1")))
+    owner = '{"apiVersion":"apps/v1","kind":"DaemonSet","name":"x","uid":"x","controller":true}'
+    edits = [
+        ("patch", "pod/busy", '-p{"spec":{"activeDeadlineSeconds":600}}'),
+        ("patch", "pod/busy", '-p{"metadata":{"ownerReferences":[' + owner + "]}}"),
+        *(
+            (verb, "pod/busy", f"{key}=other")
+            for key in GANG_KEYS
+            for verb in ("label", "annotate")
+        ),
+    ]
+    eventually(lambda: not any(refusal(*edit) for edit in edits), 60)
+    rig.close_gate()
+    assert "a promise" in eventually(lambda: refusal("annotate", "pod/busy", "wattlease/start-s=9"))
+    assert all("a promise" in refusal(*edit) for edit in edits)
 
 
 def test_while_the_gate_is_closed_no_deletion_may_cut_a_sliced_pods_save_short(rig):

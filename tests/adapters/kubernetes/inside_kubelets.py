@@ -1,4 +1,4 @@
-"""What one event does to real pods. `test_real_kubernetes.py` runs these."""
+"""What one event does to real pods. `real_clusters.py` runs these."""
 
 import os
 import subprocess
@@ -10,8 +10,17 @@ from pathlib import Path
 import pytest
 
 from tests.adapters.kubernetes.bed import get, install
-from tests.adapters.kubernetes.event_story import DDP, HOLD_S, SITE, EventStory, sections
+from tests.adapters.kubernetes.event_story import (
+    DDP,
+    HOLD_S,
+    KUBELET_GRACE_S,
+    SITE,
+    TIME_TO_START_S,
+    EventStory,
+    sections,
+)
 from tests.runner.harness import eventually
+from wattlease.runner.kubelet_grace import kubelet_objection, running_kubelets
 from wattlease_lab.backends.local.cluster import Options
 from wattlease_lab.backends.local.sandbox import Sandbox
 
@@ -50,7 +59,7 @@ def test_pods_come_and_go_in_the_event_under_the_first_adapter_and_under_its_sta
 
 
 def test_no_container_restarts_but_those_that_were_told_to_exit(story):
-    assert restarts() == {"crasher": 1, "restarter": 1}
+    assert restarts() == {"crasher": 1, "relapser": 1, "restarter": 1}
     assert get("pod/restarter")["status"]["containerStatuses"][0]["ready"]
 
 
@@ -69,10 +78,19 @@ def test_system_pods_and_other_namespaces_are_not_sliced(story, name):
     assert set(story.was_sliced(name)) == {False}
 
 
-@pytest.mark.parametrize("name", ["starter", "crasher"])
-def test_a_container_that_starts_in_the_event_passes_its_startup_probe(story, name):
+@pytest.mark.parametrize("name", ["starter", "crasher", "relapser"])
+def test_a_container_starts_in_slices_on_time_that_its_probe_was_lent(story, name):
     assert get(f"pod/{name}")["status"]["containerStatuses"][0]["started"]
-    assert story.was_sliced(name) == [True]
+    assert story.was_sliced(name) == [True] and story.last_start_s(name) > TIME_TO_START_S
+
+
+def test_a_pod_that_allows_a_freeze_is_only_sliced_and_stays_ready(story):
+    assert story.was_sliced("freezable") == [True]
+    assert get("pod/freezable")["status"]["containerStatuses"][0]["ready"]
+
+
+def test_a_node_reads_the_time_that_its_real_kubelet_gives_an_evicted_pod():
+    assert f"kubelet_grace_s = {KUBELET_GRACE_S}" in kubelet_objection(running_kubelets(), None)
 
 
 def test_a_sliced_pod_that_is_deleted_with_no_adapter_leader_or_agent_has_time_to_save(story):

@@ -11,16 +11,13 @@ import msgspec
 import pytest
 import trustme
 
-from tests.adapters.kubernetes.test_pods import STARTED, USUAL, pod
+from tests.adapters.kubernetes.test_kubelet_grace import kubelet
+from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, pod
 from tests.runner.harness import eventually
 from wattlease.kube.logins import log_in
 from wattlease.model.jobs import Tenants
 from wattlease.runner.folders import PodAccess, RankFolder
 from wattlease.runner.pod_brake import PodBrake
-
-
-def its_pod(**fields):
-    return pod(status={"containerID": "containerd://c0ffee"}, **fields)
 
 
 class Answers(BaseHTTPRequestHandler):
@@ -53,7 +50,7 @@ class OnePodNode:
         self.api = ThreadingHTTPServer(("127.0.0.1", 0), Answers)
         self.api.socket = context.wrap_socket(self.api.socket, server_side=True)
         self.api.status, self.api.statuses = 200, []
-        self.api.pods, self.api.changes = [its_pod(container={"startupProbe": {}})], []
+        self.api.pods, self.api.changes = [pod(**PROBED)], []
         threading.Thread(target=self.api.serve_forever, args=(0.05,), daemon=True).start()
         authority.cert_pem.write_to_path(folder / "ca.pem")
         authority.issue_cert("g1").private_key_and_cert_chain_pem.write_to_path(folder / "g1.pem")
@@ -62,10 +59,13 @@ class OnePodNode:
         self.access = PodAccess(str(self.kubeconfig), "/")
         self.container = folder / "pod/cri-containerd-c0ffee.scope"
         self.container.mkdir(parents=True)
-        rank = RankFolder(folder / "rank")
-        rank.prepare()
-        rank.write_tenants(Tenants(("batch",)))
-        self.brake = PodBrake(self, rank, "g1", USUAL)
+        self.rank = RankFolder(folder / "rank")
+        self.rank.prepare()
+        self.rank.write_tenants(Tenants(("batch",)))
+        self.start_brake(kubelet(folder / "usual", ""))
+
+    def start_brake(self, its_kubelet):
+        self.brake = PodBrake(self, self.rank, "g1", USUAL, lambda: [its_kubelet])
 
     def write_login(self, user):
         server = f"https://127.0.0.1:{self.api.server_port}"
@@ -101,22 +101,24 @@ def node(tmp_path):
     node.api.server_close()
 
 
-def test_with_no_api_server_slices_go_on_until_a_container_restarts(node):
-    node.api.status = 503
-    eventually(lambda: node.api.statuses.count(503) > 1)
+@pytest.mark.parametrize("status", [503, 403])
+def test_with_no_api_server_or_no_login_slices_go_on_though_a_container_restarts(node, status):
+    node.api.status = status
+    eventually(lambda: node.api.statuses.count(status) > 1)
     assert node.stops_its_pod()
     node.container.rmdir()
-    assert not node.stops_its_pod()
+    assert node.stops_its_pod()
 
 
-def test_a_pod_that_no_probe_times_stays_sliced_as_it_restarts(node):
-    node.hears("MODIFIED", its_pod())
+@pytest.mark.parametrize("fields", [{}, PROBED])
+def test_a_pod_stays_sliced_as_it_restarts(node, fields):
+    node.hears("MODIFIED", pod(status={"started": False}, **fields))
     node.container.rmdir()
     assert node.stops_its_pod()
 
 
 def test_a_deleted_pod_stays_sliced_until_its_cgroup_has_gone(node):
-    ending = its_pod(container={"startupProbe": {}}, deletionTimestamp=STARTED)
+    ending = pod(deletionTimestamp=STARTED, **PROBED)
     node.hears("MODIFIED", ending)
     assert node.stops_its_pod()
     node.container.rmdir()
@@ -126,10 +128,13 @@ def test_a_deleted_pod_stays_sliced_until_its_cgroup_has_gone(node):
     assert node.stops_its_pod()
 
 
-def test_a_node_whose_login_is_refused_thaws_its_pods_as_it_would_miss_a_deletion(node):
-    node.api.status = 403
-    eventually(lambda: not node.stops_its_pod())
-    node.api.status = 200
+def test_a_node_whose_kubelet_times_saves_slices_only_once_the_site_says_so(node, tmp_path):
+    node.brake.hold(False, False)
+    node.brake.close()
+    node.start_brake(kubelet(tmp_path / "timing", "shutdownGracePeriod: 3m"))
+    eventually(lambda: node.brake._mirror.items() and "180" in node.brake._doubt)
+    assert not node.stops_its_pod()
+    node.rank.write_tenants(Tenants(("batch",), revision=1, kubelet_grace_s=180))
     eventually(node.stops_its_pod)
 
 

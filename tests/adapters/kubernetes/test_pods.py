@@ -1,19 +1,20 @@
 """Which pods are sliced, in step with which, and what their nodes are registered as."""
 
-import math
 from bisect import bisect
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.slurm.fakes import EPOCH, site_with
+from tests.adapters.slurm.fakes import EPOCH, FakeCluster, site_with
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
+from wattlease.adapters.kubernetes.starts import PodStarts
 from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
 from wattlease.kube.logins import log_in
-from wattlease.kube.objects import Pod, PodCondition
-from wattlease.kube.pods import gang_of, objection, steady_from
+from wattlease.kube.objects import Pod
+from wattlease.kube.pods import gang_of, objection
 from wattlease.model.jobs import JobSpec
 from wattlease.model.ports import SchedulerError
 from wattlease.model.slices import pattern_of
@@ -21,6 +22,11 @@ from wattlease.runner.pods import _pod_cgroups
 
 USUAL = pattern_of(JobSpec("w"))
 STARTED = "2027-01-01T00:00:00Z"
+PROBED = {
+    "container": {"startupProbe": {"failureThreshold": 14, "timeoutSeconds": 5}},
+    "annotations": {"wattlease/start-s": "30"},
+}
+"""Kubernetes' default startup probe, as the admission policy leaves it."""
 NODES = {f"g{number}": Processors(64, 8) for number in range(1, 6)}
 
 
@@ -48,8 +54,8 @@ def pod(name="p", node="g1", gpus=1, container=(), spec=(), status=(), **metadat
 
 
 class Registrations:
-    def __init__(self):
-        site = site_of({"namespaces": {"batch": {"weight": 2}}})
+    def __init__(self, **table):
+        site = site_of({"namespaces": {"batch": {"weight": 2}}} | table)
         settings = kubernetes_settings(site)
         self._reader = PodReader(site, settings, lambda *_, **__: None)
         self._tenants, self._parts = NodeTenants(site, settings), []
@@ -96,15 +102,16 @@ def test_an_owners_pods_are_a_gang_unless_they_are_replicas_or_say_otherwise():
     assert len(gang_of(pod(annotations={"wattlease/gang": "a\n" * 500}))) < 20
 
 
-@pytest.mark.parametrize("kind", ["livenessProbe", "readinessProbe"])
+@pytest.mark.parametrize("kind", ["livenessProbe", "readinessProbe", "startupProbe"])
 @pytest.mark.parametrize(("action", "least_s"), [("httpGet", 3), ("grpc", 3), ("exec", 6)])
 def test_a_probe_must_outlast_a_stall(kind, action, least_s):
-    def probed(timeout_s):
-        return pod(container={kind: {action: {}, "timeoutSeconds": timeout_s}})
+    def probed(timeout_s, action=action):
+        probe = {action: {}, "timeoutSeconds": timeout_s, "initialDelaySeconds": 124}
+        return pod(container={kind: probe}, annotations=PROBED["annotations"])
 
     assert f"timeoutSeconds: {least_s}" in objection(probed(least_s - 1), USUAL)
     assert objection(probed(least_s), USUAL) is None
-    assert objection(pod(container={kind: {"tcpSocket": {}}}), USUAL) is None
+    assert objection(probed(1, "tcpSocket"), USUAL) is None
 
 
 @pytest.mark.parametrize(
@@ -118,6 +125,8 @@ def test_a_probe_must_outlast_a_stall(kind, action, least_s):
         {"spec": {"terminationGracePeriodSeconds": 30}},
         {"annotations": {"wattlease/grace-s": "a while"}},
         {"deletionTimestamp": STARTED, "deletionGracePeriodSeconds": 40},
+        {"container": {"startupProbe": {"tcpSocket": {}}}},
+        {"container": {"livenessProbe": {"tcpSocket": {}, "initialDelaySeconds": 600}}},
     ],
 )
 def test_offers_allow_for_a_pod_that_is_only_capped(fields):
@@ -126,10 +135,26 @@ def test_offers_allow_for_a_pod_that_is_only_capped(fields):
     assert spec.tenants.unsliced_share == 0.3  # Two GPUs, eight CPUs, and the turnover.
 
 
-def test_a_liveness_probe_with_no_startup_probe_gets_its_time_to_start():
-    probe = {"tcpSocket": {}, "initialDelaySeconds": 60}
-    began = steady_from(pod(container={"livenessProbe": probe}))
-    assert began == pod().lasting[0][1].state.running.started_at.timestamp() + 90
+@pytest.mark.parametrize("kind", ["startupProbe", "livenessProbe"])
+@pytest.mark.parametrize("least_run", [0.01, 0.25, 1.0])
+@pytest.mark.parametrize("needs_s", [12, 90])
+def test_a_sliced_container_gets_its_time_to_start_before_its_last_try(kind, least_run, needs_s):
+    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
+
+    def is_sliced(delay_s):
+        probe = {"tcpSocket": {}, "initialDelaySeconds": delay_s, "periodSeconds": 5}
+        needs = {"wattlease/start-s": str(needs_s), "wattlease/grace-s": "0"}
+        return objection(pod(container={kind: probe}, annotations=needs), pattern) is None
+
+    third_try_s = bisect(range(10**5), False, key=is_sliced) + 2 * 5
+    assert third_try_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
+    assert running_s(third_try_s, pattern) >= 0.95 * needs_s
+
+
+def running_s(span_s, pattern):
+    """In a span that begins with a stall."""
+    position_s = np.arange(0, span_s, 0.005) + pattern.run_s
+    return 0.005 * np.sum(position_s % pattern.period_s < pattern.run_s)
 
 
 @pytest.mark.parametrize("least_run", [0.01, 0.1, 0.25, 0.5, 1.0])
@@ -144,8 +169,7 @@ def test_a_sliced_pod_gets_its_time_to_save_whenever_it_is_deleted(least_run, ne
 
     shortest_s = bisect(range(10**5), False, lo=2, key=is_sliced)
     assert shortest_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
-    position_s = np.arange(0, shortest_s, 0.005) + pattern.run_s
-    assert 0.005 * np.sum(position_s % pattern.period_s < pattern.run_s) >= 0.95 * needs_s
+    assert running_s(shortest_s, pattern) >= 0.95 * needs_s
 
 
 @pytest.mark.parametrize(
@@ -167,13 +191,18 @@ def test_a_gang_stays_in_the_offer_while_it_is_deleted_unready_or_restarted(chan
     assert {(x.pause, x.tenants.unsliced_share) for x in before.values()} == {("slice", 0.05)}
     for after_s in (1, 60):
         assert registrations(*gang(**change), after_s=after_s) == before
-    assert all(steady_from(x) < EPOCH and not objection(x, USUAL) for x in gang(**change))
+    assert not any(objection(x, USUAL) for x in gang(**change))
 
 
-def test_a_pod_that_its_own_kubelet_ends_is_thawed_since_that_may_cut_its_grace_short():
-    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
-    assert (
-        steady_from(replace(pod(), status=replace(pod().status, conditions=(ended,)))) == math.inf
+@pytest.mark.parametrize(
+    ("given_s", "is_sliced"), [(None, True), (1, True), (60, False), (124, True)]
+)
+def test_a_grace_period_that_overrides_the_pods_own_must_be_long_enough_too(given_s, is_sliced):
+    spec = Registrations(kubelet_grace_s=given_s)(pod())["g1"]
+    assert (spec.pause == "slice", spec.tenants.kubelet_grace_s) == (is_sliced, given_s)
+    probe = PROBED["container"]["startupProbe"] | {"terminationGracePeriodSeconds": given_s}
+    assert is_sliced != bool(
+        objection(pod(**PROBED | {"container": {"startupProbe": probe}}), USUAL)
     )
 
 
@@ -185,11 +214,28 @@ def test_lone_pods_that_come_and_go_change_no_registration():
     assert registrations(stays, pod(deletionTimestamp=STARTED)) == before
 
 
-def test_a_pod_that_takes_long_to_start_is_counted_as_unsliced_until_it_has():
-    registrations, pods = Registrations(), (pod("stays"), pod(status={"started": False}))
-    registrations(*pods)
-    assert registrations(*pods, after_s=11)["g1"].tenants.unsliced_share == 0.2
-    assert registrations(pods[0], pod(), after_s=12)["g1"].tenants.unsliced_share == 0.05
+def test_a_gang_is_sliced_in_step_however_long_it_takes_to_start_against_its_probes():
+    registrations, fields = Registrations(), owned("Job") | PROBED
+    starting = [pod(node, node, status={"started": False}, **fields) for node in ("g1", "g2")]
+    assert not any(objection(each, USUAL) for each in starting)
+    assert registrations(*starting) == {}  # There is nothing to measure yet.
+    specs = registrations(*starting, after_s=11)
+    assert {(x.pause, x.tenants.unsliced_share, x.tenants.in_gang) for x in specs.values()} == {
+        ("slice", 0.05, True)
+    }
+    assert registrations(*(pod(node, node, **fields) for node in specs), after_s=12) == specs
+
+
+def test_a_pod_that_would_end_its_gangs_slices_is_asked_for_with_its_whole_gang():
+    site = site_of({"namespaces": {"batch": {}}})
+    gated = {"schedulingGates": [{"name": "wattlease/power"}], "activeDeadlineSeconds": 60}
+    pods = [pod(node, node, **owned("Job")) for node in ("g1", "g2")]
+    pods += [pod("lone"), pod("new", "", spec=gated, **owned("Job"))]
+    *placed, new = PodReader(site, kubernetes_settings(site), lambda *_, **__: None).read(pods)
+    cluster = FakeCluster(SimpleNamespace(now=EPOCH))
+    cluster.book(600, 60)
+    PodStarts(site, None, cluster, lambda *_, **__: None).admit([new], placed, NODES, True)
+    assert cluster.asked[-1][0] == 3
 
 
 @pytest.mark.parametrize(
@@ -211,7 +257,7 @@ def test_a_job_that_can_be_lent_no_time_is_left_alone():
 
 
 def test_annotations_can_lower_a_weight_and_make_slices_gentler():
-    wishes = {"wattlease/weight": "0.5", "wattlease/least-run": "0.5"}
+    wishes = {"wattlease/weight": "0.5", "wattlease/least-run": "0.5"} | PROBED["annotations"]
     greedy = pod("b", "g2", annotations={"wattlease/weight": "99"})
     specs = Registrations()(pod(annotations=wishes), greedy)
     assert (specs["g1"].weight, specs["g1"].least_run, specs["g2"].weight) == (0.5, 0.5, 2)

@@ -6,10 +6,10 @@ The adapter and the nodes' rules say which pods are sliced. A simulated site the
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.kubernetes.test_pods import STARTED, USUAL, Registrations, owned, pod
-from tests.adapters.slurm.fakes import EPOCH
+from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, Registrations, owned, pod
 from tests.control.jobs.test_shared_servers import SERVERS, amendment, shared_site
-from wattlease.kube.pods import objection, steady_from
+from wattlease.kube.objects import PodCondition
+from wattlease.kube.pods import objection
 
 
 def peak_over_target(fields, change):
@@ -20,7 +20,7 @@ def peak_over_target(fields, change):
     event = live.take_offer("all", 5)
     live.wait(8)
     changed = change(pod(gpus=8, **fields))
-    if steady_from(changed) > EPOCH or objection(changed, USUAL):
+    if objection(changed, USUAL):
         for job in live.cluster.genesis.running[: SERVERS // 3]:
             live.ask(amendment(live, job.id, left_alone=("thawed",), unsliced_share=1.0))
     live.wait(30)
@@ -35,3 +35,28 @@ def deleted(it):
 @pytest.mark.virtual
 def test_the_whole_offer_is_kept_while_a_large_gang_of_pods_is_being_deleted():
     assert peak_over_target(owned("Job"), deleted) <= 1.03
+
+
+def restarted(it):
+    crashed = {"ready": False, "started": False, "lastState": {"terminated": {}}}
+    return replace(it, status=pod(status=crashed).status)
+
+
+def ended_by_its_kubelet(it):
+    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
+    return replace(it, status=replace(it.status, conditions=(ended,)))
+
+
+@pytest.mark.full
+@pytest.mark.virtual
+@pytest.mark.parametrize(
+    ("fields", "change"),
+    [
+        ({"container": {"startupProbe": {}}}, restarted),
+        (PROBED, restarted),
+        ({}, ended_by_its_kubelet),
+    ],
+    ids=["restarted", "restarted with lent time", "ended"],
+)
+def test_the_whole_offer_is_kept_when_many_lone_pods_restart_or_are_ended(fields, change):
+    assert peak_over_target(owned("ReplicaSet") | fields, change) <= 1.03

@@ -134,7 +134,7 @@ class PodPass:
                 now,
             )
         with trying("admit_pods", now):
-            self._starts.admit(unplaced, nodes, bool(needed.spans))
+            self._starts.admit(unplaced, placed, nodes, bool(needed.spans))
 
     def _lend(
         self, timed: TimedJobs, busy: tuple[str, ...], has_leader: bool, now: float

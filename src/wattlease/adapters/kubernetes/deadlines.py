@@ -83,6 +83,8 @@ class JobDeadlines:
         except KubeRefusalError as refusal:
             if refusal.status == 429 or refusal.status >= 500:  # It has refused nothing for good.
                 raise
+            if refusal.status == 404:  # It has been deleted, and its deadline with it.
+                return True
             self._refused_at[job.metadata.uid] = now
             self._log("cannot_lend", job=f"{namespace}/{name}", why=str(refusal))
             return False

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct, field
 
 from wattlease.adapters.common.rules import Rule, Weight, check_workloads
 from wattlease.config.sitefile import section
-from wattlease.kube.pods import GRACE_KEY, OUR_KEYS
+from wattlease.kube.pods import GRACE_KEY, OUR_KEYS, START_KEY
 from wattlease.model.site import Site
 
 HOME = "wattlease"
@@ -23,7 +23,11 @@ class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_annotation_weight: Weight | None = None
     """Users write annotations. Unless this is set, one can only lower its pod's weight."""
     turnover: Annotated[float, Meta(ge=0, le=1)] = 0.05
-    """The share of each node's draw that offers set aside for pods that start or restart."""
+    """The share of each node's draw that offers set aside for system pods, and for pods that
+    allow no slices and that the adapter has yet to report."""
+    kubelet_grace_s: Annotated[int, Meta(ge=0, le=1 << 31)] | None = None
+    """The time that kubelets give a pod in a soft eviction or a shutdown. By default they give
+    none. A node whose kubelet gives some slices no pod until this says how much."""
     poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
 
 
@@ -44,6 +48,6 @@ def read_annotations(annotations: dict[str, str], site: Site) -> Rule:
     ours = {
         key.removeprefix(OUR_KEYS).replace("-", "_"): value
         for key, value in annotations.items()
-        if key.startswith(OUR_KEYS) and key not in (f"{OUR_KEYS}gang", GRACE_KEY)
+        if key.startswith(OUR_KEYS) and key not in (f"{OUR_KEYS}gang", GRACE_KEY, START_KEY)
     }
     return msgspec.convert(ours, Rule, strict=False).checked(site) if ours else Rule()

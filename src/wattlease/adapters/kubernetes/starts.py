@@ -42,7 +42,11 @@ class PodStarts:
         """How many gangs of these shapes to ask for at once. It doubles with each grant."""
 
     def admit(
-        self, unplaced: list[PodFacts], nodes: Mapping[str, Processors], holding: bool
+        self,
+        unplaced: list[PodFacts],
+        placed: list[PodFacts],
+        nodes: Mapping[str, Processors],
+        holding: bool,
     ) -> None:
         """`unplaced` are given oldest first. `holding`: some commitment needs the gate."""
         queues = _queues(unplaced, holding)
@@ -58,7 +62,7 @@ class PodStarts:
             queue, size = queues[shapes], self._batches.pop(shapes, 1)
             while queue and room > 0:
                 batch = [facts for gang in queue[:size] for facts in gang]
-                if not self._is_granted(shapes, len(batch), kinds):
+                if not self._is_granted(batch + _thawed_by(batch, placed), kinds):
                     size, refusals = max(size // 2, 1), refusals + 1
                     break
                 for facts in batch:
@@ -70,12 +74,10 @@ class PodStarts:
                     break
             self._batches[shapes] = size
 
-    def _is_granted(
-        self, shapes: frozenset[PodShape], pods: int, kinds: set[tuple[str, Processors]]
-    ) -> bool:
+    def _is_granted(self, pods: list[PodFacts], kinds: set[tuple[str, Processors]]) -> bool:
         """They are asked for as if each landed on the kind of node where it would draw most."""
         site, options = self._site, []
-        for shape in shapes:
+        for shape in set(map(PodShape.of, pods)):
             for server_type, node in kinds:
                 workload = self._workloads.choose(server_type, shape.workload)
                 if workload and shape.most.gpus <= node.gpus:
@@ -87,8 +89,16 @@ class PodStarts:
         if not options:  # It can only run outside the site.
             return True
         _, workload, share = max(options)
-        request = ReserveStart(workload, pods, shares=True, server_share=share)
+        request = ReserveStart(workload, len(pods), shares=True, server_share=share)
         return is_granted(request, self._cluster, self._log)
+
+
+def _thawed_by(batch: list[PodFacts], placed: list[PodFacts]) -> list[PodFacts]:
+    """A pod that allows no slices ends those of its whole gang, so the room must be there too."""
+    gangs = {facts.gang for facts in batch if facts.objection}
+    peers = [facts for facts in placed if facts.gang in gangs] if gangs else []
+    never_sliced = {facts.gang for facts in peers if facts.objection}
+    return [facts for facts in peers if facts.gang not in never_sliced]
 
 
 def _queues(

@@ -1,9 +1,11 @@
 """Pods as the tenants of shared servers."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from wattlease.adapters.common.ports import LogPort
 from wattlease.adapters.common.rules import Rule
@@ -53,8 +55,7 @@ class PodFacts(NamedTuple):
     system: bool
     opted_in: bool
     objection: str | None
-    steady_from: float
-    starts_against_a_probe: bool
+    has_begun: bool
     requested: Processors
     most: Processors
     """With no limit on CPUs, it can take all that its sliced neighbours leave."""
@@ -90,8 +91,8 @@ class PodReader:
         requested = Processors.total(Processors.of(x.requests) for x in resources)
         limited = Processors.total(Processors.of(x.limits, math.inf) for x in resources)
         sizes = requested, requested if system else limited
-        starting = pods.steady_from(pod), pods.starts_against_a_probe(pod)
-        return PodFacts(pod, pods.gang_of(pod), rule, system, opted_in, why, *starting, *sizes)
+        gang, begun = pods.gang_of(pod), pods.has_begun(pod)
+        return PodFacts(pod, gang, rule, system, opted_in, why, begun, *sizes)
 
     def _rule(self, pod: Pod) -> tuple[Rule, str | None]:
         """With the reason why it may not be sliced, if there is one."""
@@ -106,22 +107,23 @@ class PodReader:
         rule = rule.under_owners(wish, self._settings.max_annotation_weight)
         spec = JobSpec("", least_run=rule.least_run, longest_stall_s=rule.longest_stall_s)
         pattern = pattern_of(spec, ratings=self._site.ratings)
-        return rule, pods.objection(pod, pattern) if pattern else None
+        grace_s = self._settings.kubelet_grace_s
+        return rule, pods.objection(pod, pattern, grace_s) if pattern else None
 
 
 class NodeTenants:
     """Says what each node is registered as.
 
-    Nodes work out by themselves which pods are starting or allow no slices. So a lone pod that
-    comes and goes changes no registration.
+    Nodes work out by themselves which pods allow no slices. So a lone pod that comes and goes
+    changes no registration.
     """
 
     def __init__(self, site: Site, settings: KubernetesSettings) -> None:
-        self._turnover = settings.turnover
+        self._turnover, self._kubelet_grace_s = settings.turnover, settings.kubelet_grace_s
         rules = {x: settings.default.under(rule) for x, rule in settings.namespaces.items()}
         self._namespaces = tuple(sorted(x for x, rule in rules.items() if rule.pause != "never"))
         self._shared = SharedServers(site, pods.PREFIX, self._name)
-        self._unsteady_since: dict[str, float] = {}
+        self._starting_since: dict[str, float] = {}
         self._willing: set[str] = set()
         """The pods that their nodes would slice unless they are told not to."""
 
@@ -135,41 +137,29 @@ class NodeTenants:
         now: float,
     ) -> list[JobPart]:
         """`unlendable` gangs have a deadline that cannot be moved. `holding`: thaw nothing."""
-        self._note_unsteady(placed, now)
+        self._note_starting(placed, now)
         sliced = {x: it.spec for it in registered if it.spec.pause == "slice" for x in it.servers}
-        whole = {*unlendable, *_restarting_against_probes(placed)}
         self._willing = {x.pod.metadata.uid for x in placed if x.objection is None}
         tenants = []
         for facts, weight in zip(placed, _weights(placed, nodes), strict=True):
             uid, node, gang = facts.pod.metadata.uid, facts.pod.spec.node_name, facts.gang
-            sliceable = facts.objection is None and gang not in whole
-            if facts.objection is None and uid in self._unsteady_since and gang not in whole:
-                # Its grant and the allowance for turnover cover it at first, and then its share.
-                gang, sliceable = uid, now < self._unsteady_since[uid] + GRANT_LIFE_S
-                self._willing.discard(uid)
-                if sliceable and node not in sliced:
-                    continue  # A stop that was measured now would show nothing.
+            sliceable = facts.objection is None and gang not in unlendable
+            is_new = now < self._starting_since.get(uid, -math.inf) + GRANT_LIFE_S
+            if sliceable and is_new and node not in sliced:
+                continue  # A stop that was measured now would show nothing. Its grant covers it.
             shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
             team = "" if facts.system else facts.pod.metadata.namespace
             tenants.append(Tenant(uid, gang, shares, facts.rule, weight, sliceable, team=team))
         return self._shared.parts(tenants, sliced if holding else {})
 
-    def _note_unsteady(self, placed: list[PodFacts], now: float) -> None:
-        unsteady = (facts.pod.metadata.uid for facts in placed if facts.steady_from > now)
-        self._unsteady_since = {uid: self._unsteady_since.get(uid, now) for uid in unsteady}
+    def _note_starting(self, placed: list[PodFacts], now: float) -> None:
+        starting = (facts.pod.metadata.uid for facts in placed if not facts.has_begun)
+        self._starting_since = {uid: self._starting_since.get(uid, now) for uid in starting}
 
     def _name(self, sliced: list[Tenant], others: list[Tenant]) -> Tenants:
         left_alone = {tenant.gang for tenant in others if tenant.id in self._willing}
-        return Tenants(self._namespaces, tuple(sorted(left_alone)), self._turnover)
-
-
-def _restarting_against_probes(placed: list[PodFacts]) -> set[str]:
-    """Gangs with a member that would have to restart in time, and may wait for its peers then.
-
-    One crash would thaw the whole gang, which is more than the allowance for turnover covers.
-    """
-    sizes = Counter(facts.gang for facts in placed)
-    return {x.gang for x in placed if sizes[x.gang] > 1 and x.starts_against_a_probe}
+        named = Tenants(self._namespaces, tuple(sorted(left_alone)), self._turnover)
+        return replace(named, kubelet_grace_s=self._kubelet_grace_s)
 
 
 def _weights(placed: list[PodFacts], nodes: Mapping[str, Processors]) -> list[float]:
