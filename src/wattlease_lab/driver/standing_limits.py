@@ -46,11 +46,13 @@ class LimitSender:
     async def _send(self, t_s: float, limit_mw: float, until_s: float) -> None:
         """Its time in milliseconds is its number. It is given up at `until_s`."""
         name, history = self._standing.id, self._history
-        history.write(LimitSent(history.now_s(), name, limit_mw))
+        mandatory_mw = self._standing.mandatory_mw if limit_mw == self._standing.floor_mw else None
+        history.write(sent := LimitSent(history.now_s(), name, limit_mw, mandatory_mw))
         try:
             receipt = await self._api.set_limit(
                 name,
-                limit_mw,
+                sent.sent_mw,
+                mandatory=mandatory_mw is not None,
                 number=round(t_s * 1000),
                 sent_at=history.calendar(t_s),
                 give_up_s=max(until_s - history.now_s(), 0.0),
@@ -59,4 +61,5 @@ class LimitSender:
             if not error.undecided:
                 history.write(LimitAnswer(history.now_s(), name, limit_mw, "refused"))
         else:
-            history.write(LimitAnswer(history.now_s(), name, limit_mw, receipt.result))
+            firm_mw = receipt.latest.firm_mw if receipt.result == "accepted" else None
+            history.write(LimitAnswer(history.now_s(), name, limit_mw, receipt.result, firm_mw))

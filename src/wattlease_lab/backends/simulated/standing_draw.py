@@ -18,7 +18,7 @@ from wattlease_lab.backends.simulated.reserve_draw import (
     sim_faults_near,
 )
 from wattlease_lab.scenario.loads import busy_mw
-from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioStandingLimit
+from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioReserve, ScenarioStandingLimit
 
 DEADLINES_S = (2, 3, 4, 4, 6, 10, 20)
 FLOOR_SHARES = (0.55, 0.7, 0.8, 0.8, 0.9, 0.9)
@@ -58,6 +58,39 @@ def draw_standing_limits(seed: int) -> SimPlan:
         sim_faults=tuple(sim_faults_near(rng, fall)) if wild else (),
     )
     return draw.finish(plan)
+
+
+def draw_mandatory_limits(seed: int) -> SimPlan:
+    """The same plan, but its limits at the floor are mandatory ones under it.
+
+    Half have a reserve too, which such a limit must leave whole.
+    """
+    rng, plan = Random(f"{seed} mandatory limits"), draw_standing_limits(seed)
+    scenario, [standing] = plan.scenario, plan.scenario.standing_limits
+    standing = replace(standing, mandatory_mw=standing.floor_mw * rng.choice((0, 0.5, 0.9)))
+    scenario = replace(scenario, standing_limits=(standing,))
+    if rng.random() < 0.5:
+        # A reserve is not owed from load that has left by itself.
+        jobs = tuple(replace(each, work_s=None) for each in scenario.jobs)
+        scenario = replace(scenario, jobs=jobs, reserves=(_reserve_under(rng, standing),))
+    return replace(plan, scenario=scenario)
+
+
+def _reserve_under(rng: Random, standing: ScenarioStandingLimit) -> ScenarioReserve:
+    """It takes all that is on offer, and is called after the first fall to the floor."""
+    from_s = BOOKED_S + 4
+    fall_s = next(t_s for t_s, limit_mw in standing.limits if limit_mw == standing.floor_mw)
+    return ScenarioReserve(
+        "r0",
+        BOOKED_S + 0.5,
+        from_s,
+        standing.until_s,
+        mw=standing.floor_mw,
+        deadline_s=rng.choice((1, 2.5, 8)),
+        hold_s=rng.uniform(4, 10),
+        call_s=rng.uniform(max(fall_s, from_s), standing.until_s),
+        take_offer=True,
+    )
 
 
 def _standing(rng: Random, load_mw: float, fall: ScenarioEvent) -> ScenarioStandingLimit:

@@ -1,7 +1,7 @@
 """Holds what the log says of each standing limit against the truth, past the fault budget too."""
 
 from collections.abc import Iterator
-from math import inf
+from math import inf, isclose
 
 import numpy as np
 
@@ -25,6 +25,8 @@ def check(record: DrillRecord, cluster: SimCluster) -> Iterator[Finding]:
     for answer in record.lines(LimitAnswer):
         if answer.result == "refused":
             yield Finding("refusal", f"{answer.id}: a limit was refused at {answer.t_s:.2f} s")
+        if answer.result == "accepted" and not isclose(answer.firm_mw or 0.0, answer.limit_mw):
+            yield Finding("reads", f"{answer.id}: a wrong firm part at {answer.t_s:.2f} s")
     if (leader := cluster.leader()) is None:
         return
     world, error = cluster.world, cluster.site.ratings.meter_bias
@@ -43,7 +45,7 @@ def check(record: DrillRecord, cluster: SimCluster) -> Iterator[Finding]:
 def _lost_limit(record: DrillRecord, feed: LimitFeed, logged: StandingRecord) -> str | None:
     """The log ends with the last limit that was accepted, or with a later one."""
     accepted_s = [limit.t_s for limit, _, wait_s in waits(record, feed) if wait_s < inf]
-    later_w = [x.limit_mw * 1e6 for x in feed.limits if x.t_s >= max(accepted_s, default=inf)]
+    later_w = [x.sent_mw * 1e6 for x in feed.limits if x.t_s >= max(accepted_s, default=inf)]
     if later_w and not (logged.latest and logged.latest.limit_w in later_w):
         return f"the limit sent at {accepted_s[-1]:.2f} s was accepted, and the log lacks it"
     return None

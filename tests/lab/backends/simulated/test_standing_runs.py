@@ -8,7 +8,10 @@ from wattlease.control.leader import Leader
 from wattlease.control.replica import Replica
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.backends.simulated.standing_draw import draw_standing_limits
+from wattlease_lab.backends.simulated.standing_draw import (
+    draw_mandatory_limits,
+    draw_standing_limits,
+)
 
 
 class LaxLeader(Leader):
@@ -37,3 +40,9 @@ def test_a_planted_miss_is_caught_by_the_rig_and_owned_by_the_verdict():
 @pytest.mark.parametrize("seed", range(1, 7))
 def test_a_random_run_under_a_standing_limit_passes(seed):
     assert Run(draw_standing_limits(seed)).play().violations == []
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_random_run_with_mandatory_limits_passes(seed):
+    assert Run(draw_mandatory_limits(seed)).play().violations == []
