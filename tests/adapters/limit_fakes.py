@@ -123,6 +123,11 @@ class LimitCluster:
         latest, owed_mw = self.latest[id], self.limit_mw(id)
         return replace(STANDING, id=id, request=terms, latest=latest, owed_mw=owed_mw)
 
+    async def check_in(self, id, adapter):
+        if self.error:
+            raise self.error
+        return replace(self._view(id), adapter=adapter)
+
     async def set_limit(self, id, limit_mw, *, number, sent_at, mandatory):
         self.asked.set()
         while not self.commits.is_set():

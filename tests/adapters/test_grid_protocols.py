@@ -45,6 +45,9 @@ def test_each_moves_the_power_and_reads_it_back_through_a_death_and_a_failover(t
         until(lambda: holds((read := grid.analogs[POWER])[0]) and read[1] == ONLINE)
         until(lambda: holds(sender.feed()["calculated_load"]["value"] * 1e3))
 
+    def adapters_seen():
+        return {(x.adapter, x.adapter_silent) for x in box.client.status().standing_limits}
+
     def set_point(limit_kw):
         """As a master does, it tries again for as long as the cluster cannot answer."""
         status = until(lambda: {grid.set(limit_kw)} - {"DOWNSTREAM_FAIL"})
@@ -88,6 +91,8 @@ def test_each_moves_the_power_and_reads_it_back_through_a_death_and_a_failover(t
 
             until(lambda: grid.lift() == "SUCCESS")
             both_read(lambda power_kw: power_kw > second)
+            until(lambda: adapters_seen() == {("DNP3", False), ("DSX", False)})
             for process in processes:
                 process.terminate()
                 assert process.wait(60) == 0
+        until(lambda: adapters_seen() == {("DNP3", True), ("DSX", True)})

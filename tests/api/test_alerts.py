@@ -103,3 +103,9 @@ def test_servers_that_are_cut_off_raise_an_alert_before_they_are_back(expect):
 def test_a_server_that_stays_stuck_raises_an_alert(expect):
     series = {'wattlease_servers{site="north",state="stuck"}': "0 1 0x2 1x5 0x5"}
     expect(series, "WattleaseServersStuck", {"2m": [], "8m": ["north"], "13m": []})
+
+
+def test_a_silent_adapter_raises_an_alert_that_names_its_standing_limit(expect):
+    series = {'wattlease_limit_adapter_silent{site="north",standing_limit="feed"}': "0x4 1x2 0x5"}
+    firing = {"3m": [], "6m": ["feed"], "10m": []}
+    expect(series, "WattleaseLimitAdapterSilent", firing, label="standing_limit")

@@ -183,6 +183,13 @@ def cancel(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = No
         show(client.cancel_standing_limit(name("ID", id)), output, limit_text.render_standing)
 
 
+@app.command("forget-adapter")
+def forget_adapter(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
+    """Stop warning that its adapter is silent, once you have retired that for good."""
+    with connect(config, undecided="It is safe to run this again.") as client:
+        show(client.check_in(name("ID", id), None), output, limit_text.render_standing)
+
+
 @app.command()
 def report(
     id: Id,

@@ -35,9 +35,10 @@ def render_standing(standing: "StandingLimitView") -> "RenderableType":
         heading = styled(f"Refused: {_feasible(standing)}", "bold red")
         return stack(heading, facts(*asked, ("limited by", standing.reason)))
     over = standing.state in OVER
+    adapter = f"{standing.adapter}, now silent" if standing.adapter_silent else standing.adapter
     return stack(
         styled(standing.state.capitalize(), "bold") if over else styled("Accepted", "bold green"),
-        facts(*asked, *_present(standing), *_judged(standing)),
+        facts(*asked, *_present(standing), ("adapter", adapter), *_judged(standing)),
     )
 
 

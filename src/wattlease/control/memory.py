@@ -46,6 +46,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
   `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader
+  `AdapterWatch`           when each adapter last checked in. That it is expected is logged
   `ReachProbe`             a measurement that is under way. The last result is logged
   `ScheduleDesk.*`         schedules that are being judged, which clients also send again
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the

@@ -83,6 +83,8 @@ class StandingRecord(Struct):
     rows: Tiers = []
     closed: bool = False
     """It is over, and its last second has been judged."""
+    adapter: str | None = None
+    """The sender that is expected to keep checking in."""
 
     @property
     def end(self) -> datetime | None:
@@ -130,6 +132,10 @@ class StandingCancelled(_StandingEntry, frozen=True):
     pass
 
 
+class AdapterNamed(_StandingEntry, frozen=True):
+    adapter: str | None
+
+
 class LimitTaken(_StandingEntry, frozen=True):
     """A no-op unless it is later than the latest."""
 
@@ -149,7 +155,7 @@ class StandingWatched(_StandingEntry, frozen=True):
     closed: bool
 
 
-StandingChange = StandingAnswered | StandingCancelled | LimitTaken | StandingWatched
+StandingChange = StandingAnswered | StandingCancelled | AdapterNamed | LimitTaken | StandingWatched
 
 
 class StandingBook:
@@ -169,6 +175,10 @@ class StandingBook:
                 self._audit(stamp, "standing limit cancelled", change.id)
             case LimitTaken() as taken, StandingRecord() as record if record.is_live(stamp.at):
                 self._take(record, taken, stamp)
+            case AdapterNamed(adapter=adapter), StandingRecord() as record:
+                record.adapter = adapter
+                if adapter is None:
+                    self._audit(stamp, "standing limit's adapter forgotten", change.id)
             case StandingWatched() as watched, StandingRecord() as record:
                 self._note(record, watched)
 

@@ -44,6 +44,7 @@ def standing_view(
         final=record.closed or not record.accepted,
         total=_span(record.total) if record.total else None,
         evidence=record.findings,
+        adapter=record.adapter,
     )
 
 

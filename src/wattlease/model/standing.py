@@ -9,6 +9,9 @@ from wattlease.model.reserves import Zoned
 
 MAX_BOOKED = 200
 """Standing limits that have yet to end."""
+CHECK_IN_S = 5.0
+ADAPTER_SILENT_S = 4 * CHECK_IN_S
+"""An adapter checks in this often, and counts as silent once it has missed three in a row."""
 MAX_AT_ONCE = 16
 """Each one that stands adds an entry to the log every few seconds, and keeps a report."""
 MEAN_S = 30

@@ -91,6 +91,10 @@ class StandingLimitView(Struct):
     total: LimitSpan | None = None
     evidence: list[Stretch] = []
     """The newest stretches that were missed or are in doubt."""
+    adapter: str | None = None
+    """The program that sends its limits, if that has ever checked in."""
+    adapter_silent: bool = False
+    """It has stopped checking in, so the grid's limits may not be arriving."""
 
 
 class LimitReport(Struct):

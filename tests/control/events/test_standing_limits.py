@@ -9,7 +9,8 @@ from tests.control.events.test_reserves import book as book_reserve
 from tests.control.events.test_reserves import highest_mw, kill_controllers
 from tests.control.live import DAY_S, LiveSite
 from wattlease.model import api
-from wattlease.model.standing import MAX_AT_ONCE, StandingLimitRequest
+from wattlease.model.standing import ADAPTER_SILENT_S, MAX_AT_ONCE, StandingLimitRequest
+from wattlease_lab.scenario.schema import JobGroup
 
 DEADLINE_S = 4
 
@@ -67,14 +68,50 @@ def test_the_lowest_floor_on_offer_is_met_in_time_through_a_failover(live):
     assert live.status().target_mw == pytest.approx(shown_floor)
 
 
-@pytest.mark.parametrize(("deadline_s", "due_s", "late"), [(4, 2.9, 1), (60, 57, 0)])
+@pytest.mark.parametrize(
+    ("deadline_s", "ago_s", "due_s", "late"), [(4, 3.7, 2.9, 1), (4, 3, 1, 0), (60, 3, 57, 0)]
+)
 def test_a_limit_that_was_long_on_its_way_is_promised_only_for_a_time_that_is_firm(
-    live, deadline_s, due_s, late
+    live, deadline_s, ago_s, due_s, late
 ):
     book(live, deadline_s=deadline_s)
-    latest = send(live, 1, 0.8, sent_at=live.world.calendar(-3)).latest
+    latest = send(live, 1, 0.8, sent_at=live.world.calendar(-ago_s)).latest
     assert (latest.due - latest.taken_at).total_seconds() == pytest.approx(due_s, abs=0.1)
     assert shown(live).late == late
+    live.wait(live.seconds(latest.due) - live.world.t_s)
+    assert highest_mw(live, 3) <= 1.03 * 0.8 * live.load_mw
+
+
+@pytest.mark.slow
+def test_an_adapter_that_stops_checking_in_is_shown_as_silent_by_every_leader(live):
+    def silent():
+        return [each.adapter for each in live.status().standing_limits if each.adapter_silent]
+
+    book(live), book(live, name="by hand")
+    for _ in range(3):
+        live.ask(api.CheckIn("feed", "DNP3")), live.wait(ADAPTER_SILENT_S / 2)
+        assert silent() == []
+    live.cluster.leader().kill()
+    live.wait(ADAPTER_SILENT_S + 3)
+    assert silent() == ["DNP3"]
+    assert live.ask(api.CheckIn("feed", None)).adapter is None
+    live.wait(ADAPTER_SILENT_S + 1)
+    assert silent() == []
+    assert live.ask(api.CheckIn("unknown", "DNP3")).code == "not_found"
+
+
+@pytest.mark.slow
+def test_a_reserve_is_whole_under_a_limit_that_slices_hold_well_under_its_floor():
+    live = LiveSite(12, jobs=(JobGroup("work", 12, pause="default"),))
+    live.wait(0.2)
+    live.load_mw = live.power_mw()
+    book_reserve(live, "r", mw := 0.2 * live.load_mw, deadline_s=8)
+    send(live, 1, book_lowest(live, deadline_s=5) + 1e-9), live.wait(14)
+    before_mw = live.window_mw(live.world.calendar(-10), live.world.calendar()).mean()
+    live.ask(api.CallReserve("r", "call")), live.wait(25)
+    firing = live.ask(api.GetEvent("r.1"))
+    assert before_mw - live.window_mw(firing.due, firing.end).mean() >= mw
+    assert firing.verdict == "kept"
 
 
 def test_a_late_copy_or_a_bad_limit_leaves_what_was_in_force(live):

@@ -371,7 +371,7 @@ STORIES = [
 ]
 IN_A_FLEET = {api.JoinSite, api.LeaveSite, api.TieSite, api.SetShare, api.QuoteShare}
 """Their late copies are in tests/fleet/test_sites.py. A quote logs nothing."""
-UNLOGGED = [api.ReserveStart("work", 1), api.ReportOccupancy(())]
+UNLOGGED = [api.ReserveStart("work", 1), api.ReportOccupancy(()), api.CheckIn("feed", "DSX")]
 
 
 @pytest.fixture

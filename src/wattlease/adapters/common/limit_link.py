@@ -8,6 +8,7 @@ from datetime import datetime
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.site import Site
+from wattlease.model.standing import CHECK_IN_S
 from wattlease.model.standing_views import LimitReceipt, LimitView, StandingLimitView
 from wattlease.model.views import Status
 from wattlease.system import clock
@@ -95,6 +96,20 @@ class LimitLink:
             next_at = clock.now() + POLL_S
             await self.poll()
             await asyncio.sleep(next_at - clock.now())
+
+    async def keep_checking_in(self, adapter: str, works: Callable[[], bool]) -> None:
+        """For as long as the adapter `works`. The cluster raises an alarm when this stops."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            if works() and self._readings:
+                checks = (self._check_in(id, adapter) for id in self._readings)
+                await asyncio.gather(*checks, asyncio.sleep(CHECK_IN_S - POLL_S))
+
+    async def _check_in(self, id: str, adapter: str) -> None:
+        try:
+            await self._client.check_in(id, adapter)
+        except ApiError as error:
+            self._log.rarely("check_in_failed", id=id, why=error.message)
 
     async def poll(self) -> None:
         asked_at = self._now()

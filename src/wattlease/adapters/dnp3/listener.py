@@ -54,6 +54,7 @@ class MasterListener:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._link.run())
+                tasks.create_task(self._link.keep_checking_in("DNP3", works=lambda: True))
                 while True:
                     await self._accept(asyncio.get_running_loop())
         finally:

@@ -58,6 +58,7 @@ class DsxAdapter:
         """Runs until it is cancelled. The limits that are in force then stay in force."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.link.run())
+            tasks.create_task(self.link.keep_checking_in("DSX", lambda: self.broker.is_connected))
             tasks.create_task(self.broker.run(self.receive))
             for tag in self.settings.feeds:
                 tasks.create_task(self._follow(tag))

@@ -41,8 +41,6 @@ all the while, with no leader to hear it."""
 @dataclass(eq=False)
 class LimitDesk:
     bookings: StandingLimits
-    since: LeaseTime
-    """When the leader took office."""
 
     def __post_init__(self) -> None:
         its = self.bookings
@@ -103,7 +101,8 @@ class LimitDesk:
             if record.default_s > at.timestamp() or not record.is_live(at):
                 continue
             default_w, latest = (record.request.default_mw or 0.0) * 1e6, record.latest
-            if latest and default_w > latest.limit_w and snapshot.now < self.since + HEARING_S:
+            listening = snapshot.now < self.bookings.since + HEARING_S
+            if latest and default_w > latest.limit_w and listening:
                 continue
             number = latest.number if latest else -1
             limit = self._limit(record, number, default_w, record.default_s, snapshot)
@@ -135,7 +134,18 @@ class LimitDesk:
         if record.watch is None:  # Its period may be still to come.
             aim_s = max(aim_s, record.start.timestamp())
         needed_s = min(shed_s(deadline_s, snapshot.inventory.site.timing), self._commitments.lead_s)
-        return TakenLimit(number, limit_w, at_s, aim_s, max(aim_s, at_s + needed_s))
+        late = aim_s < at_s + needed_s and not self._is_firm(
+            record, limit_w, aim_s - at_s, snapshot
+        )
+        return TakenLimit(number, limit_w, at_s, aim_s, at_s + needed_s if late else aim_s)
+
+    def _is_firm(
+        self, record: StandingRecord, limit_w: float, left_s: float, snapshot: SiteSnapshot
+    ) -> bool:
+        """Whether this one limit would be admitted with the time that it has left."""
+        band = self._commitments.moving.band(record, snapshot.now)
+        floor_cache = self.bookings.agendas.current(snapshot).floor_cache
+        return band.reach_within(left_s, floor_cache).power_w <= max(limit_w, band.floor_w)
 
     def _entry(
         self, record: StandingRecord, limit: TakenLimit, snapshot: SiteSnapshot

@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta
 from functools import partial
 
 from wattlease.control.decisions import Decisions
+from wattlease.control.events.adapter_watch import AdapterWatch
 from wattlease.control.events.bookings import PendingBookings, why_closed
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.power import gate
@@ -23,6 +24,7 @@ from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
 from wattlease.model.spoken import spoken, watts
 from wattlease.model.standing import MAX_AT_ONCE, MAX_BOOKED, StandingLimitRequest
 from wattlease.model.standing_views import StandingLimitView
+from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
 LONGEST = timedelta(days=100 * 365)
@@ -39,10 +41,13 @@ class StandingLimits:
     agendas: AgendaSource
     decisions: Decisions
     clock: CalendarClock
+    since: LeaseTime
+    """When the leader took office."""
 
     def __post_init__(self) -> None:
         logged, changed = self.ledger.state.standing_limits, self.changed
         self.pending = PendingBookings("standing limit", logged, self.decisions, changed)
+        self.adapters = AdapterWatch(self.ledger.standing, self.since)
 
     def changed(self) -> None:
         """One has been accepted, cancelled or given up."""
@@ -85,8 +90,11 @@ class StandingLimits:
     def view(
         self, record: StandingRecord, snapshot: SiteSnapshot, at: datetime
     ) -> StandingLimitView:
-        reach_w = self._reach_w(record, snapshot) if record.is_live(at) else None
-        return standing_view(record, at, reach_w)
+        if not record.is_live(at):
+            return standing_view(record, at)
+        view = standing_view(record, at, self._reach_w(record, snapshot))
+        view.adapter_silent = self.adapters.is_silent(record, snapshot.now)
+        return view
 
     def live_views(self, snapshot: SiteSnapshot, at: datetime) -> list[StandingLimitView]:
         return [self.view(x, snapshot, at) for x in self.ledger.standing.live(at)]

@@ -78,8 +78,11 @@ class Band(Claim):
 
     def reach(self, floor_cache: FloorCache, gentle: bool = False) -> Floor:
         """The least that is firm by its deadline, both now and once parked jobs have come back."""
+        left_s = shed_s(self.deadline_s, floor_cache.snapshot.inventory.site.timing)
+        return self.reach_within(left_s, floor_cache, gentle)
+
+    def reach_within(self, left_s: float, floor_cache: FloorCache, gentle: bool = False) -> Floor:
         snapshot = floor_cache.snapshot
-        left_s = shed_s(self.deadline_s, snapshot.inventory.site.timing)
         floors = (
             floor_cache.floor(self.scope, near, left_s, left_s, gentle=gentle)
             for near in (False, self.is_near(snapshot.now))
