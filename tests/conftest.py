@@ -23,6 +23,7 @@ VIRTUAL_PLACES = (
     "tests/model/",
     "tests/raft/",
     "tests/relay/",
+    "tests/sizing/",
     "tests/store/",
 )
 CLUSTERS = {"Sandbox", "run_drill"}

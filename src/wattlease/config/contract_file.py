@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
 
+from wattlease.config.contract_events import ContractEvents
 from wattlease.config.sheet_times import named_zone
 from wattlease.config.sitefile.document import Document
 from wattlease.config.sitefile.tables import read_table
@@ -85,6 +86,7 @@ class Contract(Struct, frozen=True):
     prices: ContractPrices = ContractPrices()
     penalties: ContractPenalties = ContractPenalties()
     meter: MeterTerms = MeterTerms()
+    events: ContractEvents = ContractEvents()
 
     @property
     def zone(self) -> tzinfo:
@@ -96,6 +98,7 @@ _TABLES: dict[str, type[Struct]] = {
     "prices": ContractPrices,
     "penalties": ContractPenalties,
     "meter": MeterTerms,
+    "events": ContractEvents,
 }
 
 
@@ -119,6 +122,8 @@ def read_contract(path: Path) -> Contract:
     contract = structs.replace(read_table(document, (), top, Contract), **tables)
     _check_zones(document, contract)
     _check_amounts(document, contract)
+    if fault := contract.events.fault():
+        raise document.error(("events", fault[0]), ": ".join(fault))
     return contract
 
 

@@ -4,13 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.arrays import NEVER, Ints, Mask
 from wattlease.control.events.answers import Events
 from wattlease.control.jobs.savings import foresee
 from wattlease.control.limits import Limit, binding
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.plan.levels import aims_w, levels
-from wattlease.control.plan.planner import Planner
+from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.rehearsal import WouldBeFirm, has_shadow, once_measured, under_control
@@ -59,11 +59,8 @@ class Forecaster:
         others = [
             x for x in self.agendas.commitments.limits if x.due < limit.end and limit.due < x.end
         ]
-        wanted = [levels(each, snapshot) for each in (limit, *binding(others, NEVER))]
-        moved, parked, freed_w = foresee(wanted[0], agenda, need, self.allocations)
-        wanted[0].aim_w += freed_w
-        planner = Planner(snapshot, wanted[0].at, aims_w(wanted), gone=moved | parked)
-        plan = planner.solve(aims_w(wanted))
+        limits = [limit, *binding(others, NEVER)]
+        plan, moved, parked = foreseen_plan(limits, need, agenda, self.allocations)
         throughput = self.throughput
         units, part_heads = snapshot.units, snapshot.units.parts.heads
         speed = units.least(throughput.capped_speeds(snapshot, part_heads, plan.cap_w[part_heads]))
@@ -85,6 +82,18 @@ class Forecaster:
             count, lost = _even_cut([job.spec for job in away], limit, snapshot)
             if lost > view.work_lost:
                 view.jobs_capped, view.work_lost = count - view.jobs_sliced - view.jobs_paused, lost
+
+
+def foreseen_plan(
+    limits: list[Limit], need: Need | None, agenda: Agenda, allocations: Allocations
+) -> tuple[Plan, Mask, Mask]:
+    """The plan under these limits, and the units that are moved and parked for the first."""
+    snapshot = agenda.floor_cache.snapshot
+    wanted = [levels(each, snapshot) for each in limits]
+    moved, parked, freed_w = foresee(wanted[0], agenda, need, allocations)
+    wanted[0].aim_w += freed_w
+    planner = Planner(snapshot, wanted[0].at, aims_w(wanted), gone=moved | parked)
+    return planner.solve(aims_w(wanted)), moved, parked
 
 
 def _leaving_at(limit: Limit, agenda: Agenda) -> LeaseTime:

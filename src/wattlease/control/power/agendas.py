@@ -17,6 +17,7 @@ from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import failed_cap_chance
 from wattlease.model.leases import Phase
+from wattlease.model.site import Site
 
 USABLE_BANDWIDTH = 0.7
 
@@ -74,13 +75,17 @@ class AgendaSource:
         return floors
 
     def _rates(self, snapshot: SiteSnapshot) -> Rates:
-        site = snapshot.inventory.site
-        # One store may be lost, or already is, and a checkpoint needs two.
-        stores = min(sum(self.copy_manager.up(snapshot.now).values()), len(site.stores) - 1)
-        share = stores / len(site.stores) if stores >= 2 else 0.0
-        gb_per_s = site.storage_gb_per_s * share * USABLE_BANDWIDTH
+        stores_up = sum(self.copy_manager.up(snapshot.now).values())
+        gb_per_s = sure_gb_per_s(snapshot.inventory.site, stores_up)
         room_gb = self.copy_manager.room_gb(snapshot.now)
         return Rates(gb_per_s, self.ramp.sure_w_per_s(snapshot), room_gb)
+
+
+def sure_gb_per_s(site: Site, stores_up: int) -> float:
+    """One store may be lost, or already is, and a checkpoint needs two."""
+    stores = min(stores_up, len(site.stores) - 1)
+    share = stores / len(site.stores) if stores >= 2 else 0.0
+    return site.storage_gb_per_s * share * USABLE_BANDWIDTH
 
 
 def _on_trial(snapshot: SiteSnapshot) -> Mask:

@@ -1,0 +1,227 @@
+"""A site's past jobs: when each ran, where, and on what terms."""
+
+import zlib
+from array import array
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from datetime import tzinfo
+from functools import lru_cache
+from itertools import combinations_with_replacement, islice
+from math import inf
+from operator import itemgetter
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from wattlease.adapters.common.rules import Rule
+from wattlease.adapters.slurm.parts import NO_ACCOUNT
+from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.adapters.slurm.rules import JobRules, slurm_settings
+from wattlease.config.sitefile.document import SiteFileError
+from wattlease.config.sitefile.hosts import expand
+from wattlease.control.arrays import Floats, Ints
+from wattlease.model.names import check_label, composed
+from wattlease.model.site import Site
+from wattlease.model.teams import DEFAULT_TEAM
+from wattlease.sizing.job_file import FREE_TEXT, HEADINGS, JobSheet, open_sheet
+from wattlease.sizing.job_times import elapsed_s, moment_s
+
+NO_NODES = "None assigned"
+REMEMBERED = 1 << 16
+"""So many lists of servers, and so many sets of terms, are each worked out only once."""
+MOST_READINGS = 500
+"""Of a row that has too many cells, no more than this many ways to join them are tried."""
+
+
+class PastTerms(NamedTuple):
+    team: str
+    rule: Rule
+    checkpoint_gb: float | None
+    """None if it could not be parked."""
+
+
+class _PastJob(NamedTuple):
+    submit_s: float
+    start_s: float
+    end_s: float
+    servers: str | int
+    cpus: int
+    terms: PastTerms
+
+
+@dataclass(frozen=True)
+class JobHistory:
+    """Each array has one element for each job that ran, in the order in which they started."""
+
+    start_s: Floats
+    end_s: Floats
+    """Infinite if it was still running."""
+    servers: NDArray[np.object_]
+    """Their names, as in `gpu[1-4]`, or else for every job only how many."""
+    cpus: Ints
+    terms: NDArray[np.object_]
+    span_s: tuple[float, float]
+    """The time for which the file seems to have every job.
+
+    `sacct` lists the jobs that ran in the time asked for. So before the first end, and after the
+    last submission, the file has only the few long jobs that reach into that time.
+    """
+    unknown_servers: tuple[str, ...] = ()
+    """Some of the names that the site file lacks."""
+
+    def running_at_any(self, moments_s: Floats) -> "JobHistory":
+        """`moments_s` are in order."""
+        rows = moments_s.searchsorted(self.start_s) < moments_s.searchsorted(self.end_s)
+        arrays = "start_s", "end_s", "servers", "cpus", "terms"
+        return replace(self, **{name: getattr(self, name)[rows] for name in arrays})
+
+
+def read_history(path: Path, file: BinaryIO, site: Site, zone: tzinfo) -> JobHistory:
+    """`zone` is that of the times that name none. A `ValueError` gives the line and the cause."""
+    try:
+        sheet = open_sheet(path, file)
+        reader = _RowReader(sheet, site, zone)
+        history = _gathered(reader.jobs(path))
+    except (OSError, EOFError, zlib.error) as error:
+        raise SiteFileError(path, None, f"cannot be read: {error}") from error
+    unknown = tuple(sorted(reader.unknown_servers))
+    if not len(history.start_s):
+        but = f" on the site's servers: the site file has no {unknown[0]!r}" if unknown else ""
+        raise SiteFileError(path, None, f"has no job that ran{but}")
+    return replace(history, unknown_servers=unknown)
+
+
+def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
+    numbers, servers, terms = array("d"), [], []
+    for job in jobs:
+        numbers.extend((job.submit_s, job.start_s, job.end_s, job.cpus))
+        servers.append(job.servers)
+        terms.append(job.terms)
+    submit_s, start_s, end_s, cpus = np.array(numbers).reshape(-1, 4).T
+    order = np.argsort(start_s, kind="stable")
+    places, its_terms = (np.fromiter(x, object, len(x))[order] for x in (servers, terms))
+    span_s = float(end_s.min(initial=inf)), float(submit_s.max(initial=-inf))
+    return JobHistory(
+        start_s[order], end_s[order], places, cpus[order].astype(int), its_terms, span_s
+    )
+
+
+class _RowReader:
+    def __init__(self, sheet: JobSheet, site: Site, zone: tzinfo) -> None:
+        self._sheet, self._site, self._zone = sheet, site, zone
+        self._rules = JobRules(site, slurm_settings(site))
+        self._width = len(sheet.headings)
+        self._used = itemgetter(*(sheet.columns.get(name, -1) for name in HEADINGS))
+        """A column that the file lacks is read from an empty cell, which is put after each row."""
+        self._servers = lru_cache(REMEMBERED)(self._read_servers)
+        self._terms = lru_cache(REMEMBERED)(self._read_terms)
+        self._counts_servers: bool | None = None
+        self.unknown_servers: set[str] = set()
+
+    def jobs(self, path: Path) -> Iterator[_PastJob]:
+        for line, cells in self._sheet.rows:
+            try:
+                job = self._job(cells) if len(cells) == self._width else self._ragged(cells)
+            except ValueError as error:
+                cut = not self._sheet.delimiter and any(x.endswith("+") for x in cells)
+                advice = "; sacct has cut a cell short, so run it with --parsable2" * cut
+                raise SiteFileError(path, line, f"{error}{advice}") from error
+            if job:
+                yield job
+
+    def _ragged(self, cells: list[str]) -> _PastJob | None:
+        """Cells beyond the header's are parts of free text, if only one job can be read so."""
+        extra, delimiter = len(cells) - self._width, self._sheet.delimiter
+        if delimiter != "|" and not "".join(cells[self._width :]).strip():
+            return self._job(cells + [""] * -extra)
+        free = [at for at, heading in enumerate(self._sheet.headings) if heading in FREE_TEXT]
+        ways = combinations_with_replacement(free, extra) if extra > 0 and delimiter == "|" else ()
+        readings = set()
+        for way in islice(ways, MOST_READINGS):
+            joined = list(cells)
+            for at, count in Counter(way).items():
+                joined[at : at + count + 1] = [delimiter.join(joined[at : at + count + 1])]
+            with suppress(ValueError):
+                readings.add(self._job(joined))
+        if not readings or len(readings := readings - {None}) > 1:
+            raise ValueError(
+                f"this row has {len(cells)} cells, and the header {self._width}: put quotes around "
+                f"a cell that has {delimiter!r}, or run sacct with --parsable2 and fewer columns"
+            )
+        return next(iter(readings), None)
+
+    def _job(self, cells: list[str]) -> _PastJob | None:
+        """None for an empty row, a job's step, and a job that never ran on this site."""
+        cells.append("")
+        id, submit, start, end, elapsed, names, servers, cpus, *terms = map(
+            str.strip, self._used(cells)
+        )
+        is_step = "." in id and names and id[0].isdigit()
+        # In an hour that comes twice, a job counts only for the time that it ran in either case.
+        if is_step or (start_s := moment_s(start, self._zone, later=True)) is None:
+            return None
+        end_s = self._end_s(start, start_s, end, elapsed)
+        if end_s <= start_s or not (place := self._servers(names, servers)):
+            return None
+        submit_s = moment_s(submit, self._zone) or start_s
+        if not (cpus := cpus or "1").isdecimal() and cpus[-1] not in "KM":
+            raise ValueError(f"{cpus[:80]!r} is not a number of CPUs")
+        return _PastJob(submit_s, start_s, end_s, place, _count(cpus), self._terms(*terms))
+
+    def _end_s(self, start: str, start_s: float, end: str, elapsed: str) -> float:
+        if (end_s := moment_s(end, self._zone)) is None:
+            return start_s + elapsed_s(elapsed) if elapsed else inf
+        if end_s < start_s:
+            earliest_s, latest_s = moment_s(start, self._zone), moment_s(end, self._zone, True)
+            if (latest_s or 0) < (earliest_s or 0):
+                raise ValueError(f"it ends at {end}, before its start at {start}")
+        return end_s
+
+    def _read_servers(self, names: str, servers: str) -> str | int:
+        """Empty if it had none of this site's."""
+        text = names or servers
+        if text == NO_NODES:
+            return ""
+        counted = not names and text.removesuffix(".0").isdecimal()
+        listed = [] if counted else expand(text)
+        if not counted and not all(name[0].isalnum() and "+" not in name for name in listed):
+            raise ValueError(f"{text[:80]!r} is neither a number of servers nor their names")
+        if self._counts_servers not in (None, counted):
+            raise ValueError(
+                "some jobs name their servers and some count them: do one or the other"
+            )
+        self._counts_servers = counted
+        if counted:
+            return int(text.removesuffix(".0")[:20])
+        unknown = [name for name in listed if name not in self._site.index_of]
+        self.unknown_servers.update(unknown[: max(REMEMBERED - len(self.unknown_servers), 0)])
+        return text if len(unknown) < len(listed) else ""
+
+    def _read_terms(
+        self, team: str, partition: str, qos: str, comment: str, *own: str
+    ) -> PastTerms:
+        """By the site's `[slurm]` rules, and over those the file's own columns."""
+        workload, pause, weight, checkpoint_gb = own
+        if not self._sheet.delimiter:
+            for cell in filter(lambda x: x.endswith("+"), (team, partition, qos, comment)):
+                raise ValueError(f"{cell!r} is not whole")
+        team = DEFAULT_TEAM if team in ("", NO_ACCOUNT) else composed(team)
+        check_label("team", team)
+        queued = QueueEntry("", "", "RUNNING", partitions=(partition,), qos=qos, comment=comment)
+        given = {"workload": workload, "pause": pause.lower(), "weight": weight}
+        stated = msgspec.convert({k: v for k, v in given.items() if v}, Rule, strict=False)
+        size_gb = msgspec.convert(checkpoint_gb, float, strict=False) if checkpoint_gb else None
+        if size_gb is not None and not 0 <= size_gb < inf:
+            raise ValueError(f"{checkpoint_gb!r} is not a checkpoint's size in gigabytes")
+        return PastTerms(team, self._rules.rule(queued).under(stated.checked(self._site)), size_gb)
+
+
+def _count(text: str) -> int:
+    """`sacct` may write 2048 as `2K`."""
+    scale = {"K": 1 << 10, "M": 1 << 20}.get(text[-1])
+    return round(float(text[:-1]) * scale) if scale else int(text[:9])
