@@ -17,7 +17,8 @@ from wattlease.config.sitefile.document import SiteFileError
 from wattlease.config.sitefile.sheets import MAX_TITLE_ROWS, Row, likeliest_header
 
 SACCT = (
-    "sacct --allusers --allocations --duplicates --parsable2 --starttime now-31days "
+    "SLURM_TIME_FORMAT=%s sacct --allusers --allocations --duplicates --parsable2 "
+    "--starttime now-31days "
     "--format JobID,Account,Partition,QOS,Submit,Start,End,NCPUS,NodeList,Comment"
 )
 LONGEST_LINE = 1 << 17
