@@ -17,10 +17,12 @@ JOIN_S = 60.0
 async def join_sites(fleet: Profile, sites: Sequence[Profile]) -> None:
     """Each profile is an operator's. Raises `ClusterError` if a site cannot join."""
     async with AsyncClient(fleet, timeout_s=JOIN_S) as client:
-        await asyncio.gather(*(_join(client, site_name(n), site) for n, site in enumerate(sites)))
+        await asyncio.gather(
+            *(join_site(client, site_name(n), site) for n, site in enumerate(sites))
+        )
 
 
-async def _join(fleet: AsyncClient, name: str, site: Profile) -> None:
+async def join_site(fleet: AsyncClient, name: str, site: Profile) -> None:
     secret = new_token()
     try:
         async with AsyncClient(site, timeout_s=JOIN_S) as operator:

@@ -12,6 +12,7 @@ from wattlease_lab.record import Floats, LeaseAudit
 _ROUNDING_W = 0.5
 _NOISE_DEVIATIONS = 4
 _EXAMPLES = 3
+_OVER, _CLEARLY_OVER = 1, 2
 
 
 def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
@@ -44,19 +45,34 @@ class LeaseMonitor:
         lost = out_of_reach(self._site, down)
         self._since_s = np.where(lost, np.minimum(self._since_s, now_s), np.inf)
 
+    def excess(self, draw_w: Floats) -> NDArray[np.uint64]:
+        """By server: 0 up to its safe cap, 1 above it, and 2 if its meter must show that."""
+        ratings = self._site.ratings
+        unseen = ratings.meter_bias + _NOISE_DEVIATIONS * ratings.meter_noise
+        excess = np.zeros(len(draw_w), np.uint64)
+        excess[draw_w > self._safe_w + _ROUNDING_W] = _OVER
+        excess[draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W] = _CLEARLY_OVER
+        return excess
+
     def audit(
         self, now_s: float, draw_w: Floats, stuck: NDArray[np.bool_], ignored: NDArray[np.uint64]
     ) -> LeaseAudit | None:
         """Call a few times a second. `ignored` counts each server's ignored cap commands ever."""
+        return self.audit_excess(now_s, self.excess(draw_w), stuck, ignored)
+
+    def audit_excess(
+        self,
+        now_s: float,
+        excess: NDArray[np.uint64],
+        stuck: NDArray[np.bool_],
+        ignored: NDArray[np.uint64],
+    ) -> LeaseAudit | None:
         ratings = self._site.ratings
         check_s = promised.cap_check_s(ratings)
         self._ignored_before = np.where(np.isinf(self._since_s), ignored, self._ignored_before)
         failures = ignored - self._ignored_before
         # After an ignored command only the meter can tell, and it cannot show a small excess.
-        unseen = np.where(
-            failures > 0, ratings.meter_bias + _NOISE_DEVIATIONS * ratings.meter_noise, 0
-        )
-        above = draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W
+        above = excess >= np.where(failures > 0, _CLEARLY_OVER, _OVER)
         self._over_since_s = np.where(above, np.minimum(self._over_since_s, now_s), np.inf)
 
         due_s = self._since_s + promised.self_cap_s(self._site.timing, ratings)

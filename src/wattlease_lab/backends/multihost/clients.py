@@ -2,26 +2,45 @@
 
 import asyncio
 import gc
+import sys
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.system.limits import raise_file_limit
 from wattlease_lab.backends.local.run import beside
+from wattlease_lab.backends.multihost.acceptances import announce
 from wattlease_lab.backends.multihost.fleet_prepared import FLEET_FOLDER, PreparedFleet
-from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, MachineLog, Summary
+from wattlease_lab.backends.multihost.layout import Machine
+from wattlease_lab.backends.multihost.machine_log import CLIENTS, Closed, Entry, MachineLog, Summary
 from wattlease_lab.backends.multihost.prepared import TAIL_S, Prepared, zero_of
 from wattlease_lab.backends.multihost.status_poller import compare_clocks
 from wattlease_lab.driver import live
-from wattlease_lab.driver.joining import join_sites
+from wattlease_lab.driver.joining import JOIN_S, join_site
 from wattlease_lab.driver.pipe import ClusterError
 from wattlease_lab.driver.readers import READS_PER_S, SITE_READS_PER_S, Readers
 from wattlease_lab.driver.script import SETTLE_S, lead_s
+from wattlease_lab.record import EventAnswer, ReserveAnswer
 from wattlease_lab.scenario.fleets import site_name
 from wattlease_lab.scenario.genesis import Genesis
 
 CLOCK_TURN_S = 0.2
 """Between one site's comparison of clocks and the next, which would delay each other's reads."""
+PROGRESS_S = 30.0
+"""Until a cluster is steady, the clients say this often what it is doing."""
+
+
+class _ClientsLog(MachineLog):
+    """It also tells these machines of each acceptance that is written down."""
+
+    awaiting: Sequence[Machine] = ()
+
+    def write(self, line: Entry) -> None:
+        if isinstance(line, EventAnswer | ReserveAnswer) and line.result == "accepted":
+            announce(line.id, self.awaiting)
+        super().write(line)
 
 
 class _Mover:
@@ -49,7 +68,7 @@ class _ClusterClients:
         self, prepared: Prepared | PreparedFleet, out: Path, start: float, reads_per_s: float
     ) -> None:
         self._prepared, cluster_id = prepared, prepared.credentials.cluster_key().cluster_id
-        self.log = MachineLog(zero_of(start), out, CLIENTS, cluster_id, start)
+        self.log = _ClientsLog(zero_of(start), out, CLIENTS, cluster_id, start)
         self._readers = Readers(prepared.site, prepared.profile("read"), reads_per_s)
         self._operator = AsyncClient(prepared.profile("operator"))
         self._mover: _Mover | None = None
@@ -60,14 +79,33 @@ class _ClusterClients:
         await stack.enter_async_context(self._operator)
 
     async def until_steady(self, for_s: float) -> None:
-        readers = self._readers
+        tell_s = self.log.now_s() + PROGRESS_S
 
         def check() -> None:
+            nonlocal tell_s
             if self.log.now_s() > 0:
-                why = readers.last_error if readers.status is None else readers.status.doing
-                raise ClusterError(f"{self._prepared.site.name} was not steady by the start: {why}")
+                name = self._prepared.site.name
+                raise ClusterError(f"{name} was not steady by the start: {self._doing()}")
+            if self.log.now_s() > tell_s:
+                tell_s += PROGRESS_S
+                self._tell(f"is not steady yet: {self._doing()}")
 
-        await readers.until_steady(for_s, check)
+        await self._readers.until_steady(for_s, check)
+        self._tell("is steady")
+
+    async def join(self, fleet: AsyncClient) -> None:
+        """As soon as this site is steady, so that any trouble shows long before the start."""
+        await self.until_steady(0)
+        await join_site(fleet, self._prepared.site.name, self._prepared.profile("operator"))
+
+    def _doing(self) -> str:
+        if (status := self._readers.status) is None:
+            return self._readers.last_error
+        figures = f"{status.power_mw:.4g} MW, {status.servers.silent} silent, term {status.term}"
+        return f"{status.doing}; {figures}"
+
+    def _tell(self, news: str) -> None:
+        print(f"{self.log.now_s():.0f} s: {self._prepared.site.name} {news}", file=sys.stderr)
 
     def begin(self) -> None:
         self._readers.recorder, self._lapses_before = self.log, self._lapses()
@@ -97,6 +135,7 @@ async def run_clients(
     """Raises `ClusterError` if the site is not steady by the start."""
     genesis = Genesis(prepared.plan.scenario)
     site = _ClusterClients(prepared, out, start, READS_PER_S)
+    site.log.awaiting = prepared.plan.layout.machines
     async with AsyncExitStack() as stack:
         await site.open(stack)
         await site.until_steady(prepared.plan.lead_s + SETTLE_S)
@@ -117,13 +156,14 @@ async def run_fleet_clients(
     for number, each in enumerate(prepared.sites):
         sites.append(_ClusterClients(each, out / site_name(number), start, SITE_READS_PER_S))
         stages.append(live.LiveSite(Genesis(each.plan.scenario), sites[-1].log, each.profile))
+    raise_file_limit()  # Each controller of each site takes a few connections.
+    awaiting = prepared.awaiting()
     async with AsyncExitStack() as stack:
-        for site in sites:
-            await site.open(stack)
-        for site in sites:
-            await site.until_steady(0)
-        await join_sites(prepared.profile("operator"), [x.profile("operator") for x in stages])
-        await fleet.open(stack)
+        for clients in (fleet, *sites):
+            clients.log.awaiting = awaiting
+            await clients.open(stack)
+        async with AsyncClient(prepared.profile("operator"), timeout_s=JOIN_S) as operator:
+            await asyncio.gather(*(site.join(operator) for site in sites))
         await fleet.until_steady(lead_s(scenario) + SETTLE_S)
         await _begin(fleet, *sites)
         clocks = (x.compare_clocks(n * CLOCK_TURN_S) for n, x in enumerate((fleet, *sites)))

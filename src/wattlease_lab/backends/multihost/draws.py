@@ -1,6 +1,7 @@
-"""Each server's true draw before its fans' lag, kept for the lease promise.
+"""Which servers drew more than their safe caps, kept for the lease promise.
 
-Only the merged record tells which servers were out of reach, so it is checked afterwards.
+Only the merged record tells which servers were out of reach, so it is checked afterwards. Few
+servers change from one look to the next, so each look is stored as its difference from the last.
 """
 
 import struct
@@ -11,22 +12,32 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from wattlease_lab.faults.leaseless import LeaseMonitor
 from wattlease_lab.plant.plant import Plant
 
 _HEAD = struct.Struct("<dI")
 _ROWS = 3
+_WORD = "<u4"
 
 
-def append(path: Path, t_s: float, plant: Plant, servers: slice) -> None:
-    rows = plant.capped_draws()[servers], plant.stuck()[servers], plant.ignored_caps()[servers]
-    packed = zlib.compress(np.array(rows, "<f4").tobytes(), 1)
-    with path.open("ab") as file:
-        file.write(_HEAD.pack(t_s, len(packed)) + packed)
+class DrawsFile:
+    def __init__(self, path: Path, servers: slice) -> None:
+        self._path, self._servers = path, servers
+        self._last = np.zeros((_ROWS, 1), _WORD)
+
+    def append(self, t_s: float, plant: Plant, watch: LeaseMonitor) -> None:
+        whole = watch.excess(plant.capped_draws()), plant.stuck(), plant.ignored_caps()
+        rows = np.array([row[self._servers] for row in whole], _WORD)
+        packed, self._last = zlib.compress((rows ^ self._last).tobytes(), 1), rows
+        with self._path.open("ab") as file:
+            file.write(_HEAD.pack(t_s, len(packed)) + packed)
 
 
-def read(path: Path) -> Iterator[tuple[float, NDArray[np.float32]]]:
-    """Each look's time, and rows of draws, of which servers are stuck and of ignored caps."""
+def read(path: Path) -> Iterator[tuple[float, NDArray[np.uint32]]]:
+    """Each look's time, and rows of excesses, of which servers are stuck and of ignored caps."""
+    rows = np.zeros((_ROWS, 1), _WORD)
     with path.open("rb") as file:
         while head := file.read(_HEAD.size):
             t_s, size = _HEAD.unpack(head)
-            yield t_s, np.frombuffer(zlib.decompress(file.read(size)), "<f4").reshape(_ROWS, -1)
+            rows = rows ^ np.frombuffer(zlib.decompress(file.read(size)), _WORD).reshape(_ROWS, -1)
+            yield t_s, rows

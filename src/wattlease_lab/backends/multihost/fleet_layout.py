@@ -41,7 +41,7 @@ class FleetMachine(Machine, frozen=True):
         port = self.first_port
         for key, share in shares.items():
             shares[key] = replace(share, first_port=port)
-            port = _end_port(shares[key])
+            port = shares[key].news_port + 1
         return shares
 
     def sharing(self, fleet: FleetScenario, site: int) -> PortSharing:
@@ -53,18 +53,13 @@ class FleetMachine(Machine, frozen=True):
             for kind in fleet.sites[number].template.server_types
             for hall in share.halls
         )
-        return PortSharing(before, (self.first_port, max(map(_end_port, shares.values()))))
+        last_port = max(share.news_port for share in shares.values())
+        return PortSharing(before, (self.first_port, last_port + 1))
 
 
 def _all_parts(site: Scenario) -> dict[str, tuple[int, ...]]:
     counts = site.site.controllers, site.relays, site.site.stores, site.site.halls
     return {key: tuple(range(count)) for key, count in zip(_PARTS, counts, strict=True)}
-
-
-def _end_port(machine: Machine) -> int:
-    """The first that `MachineLayout.place` leaves free."""
-    others = len(machine.relays) + len(machine.stores) + len(machine.sensors)
-    return machine.first_port + 2 * len(machine.controllers) + others
 
 
 class FleetLayout(Struct, frozen=True, forbid_unknown_fields=True):

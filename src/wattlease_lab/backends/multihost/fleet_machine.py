@@ -10,6 +10,7 @@ from msgspec.structs import asdict
 from wattlease_lab.backends.local.blueprint import Blueprint
 from wattlease_lab.backends.local.fleet_controllers import FleetControllers
 from wattlease_lab.backends.local.run import beside
+from wattlease_lab.backends.multihost.acceptances import AcceptanceWatch
 from wattlease_lab.backends.multihost.blueprint import MachineBlueprint, MachineFolders
 from wattlease_lab.backends.multihost.costs import CostMeter
 from wattlease_lab.backends.multihost.faults import FaultShare, PollerView
@@ -55,9 +56,12 @@ class _FleetPart(FleetControllers):
             await log.until(-READY_S)
             tasks.spawn(compare_clocks(self._prepared.profile("read"), log))
             await self.keep_disks()
-        injector = FleetInjector(tasks, log, PollerView(poller, scenario.seed), self.faults)
+        view = PollerView(poller, self.nodes, scenario.seed)
+        injector = FleetInjector(tasks, log, view, self.faults)
         own = {*self.own_names, *scenario.round_trips_s}
-        share = FaultShare(injector, own, log, self._prepared.awaited())
+        watch = AcceptanceWatch(self._machine, self._prepared.awaited())
+        tasks.spawn(watch.listen())
+        share = FaultShare(injector, own, log, watch)
         for number, fault in enumerate(scenario.own_faults):
             tasks.spawn(share.inject(number, fault))
         await log.until(0)
@@ -67,7 +71,7 @@ class _FleetPart(FleetControllers):
     async def _count_costs(self, poller: StatusPoller) -> None:
         meter = CostMeter()
         while True:
-            leader = self.blueprint.daemons.get(await poller.leader() or "")
+            leader = self.blueprint.daemons.get(await poller.leader(self.nodes.faults) or "")
             if spent := meter.sample(self._log.now_s(), self.nodes.pids, leader):
                 self._log.write(spent)
             await asyncio.sleep(COSTS_S)

@@ -11,15 +11,15 @@ from msgspec import Struct
 from wattlease.model.site import Site
 from wattlease.security import credentials
 from wattlease.security.profile import Profile
+from wattlease_lab.backends.multihost.acceptances import Awaited
 from wattlease_lab.backends.multihost.fleet_layout import FleetLayout
-from wattlease_lab.backends.multihost.layout import SpreadError
+from wattlease_lab.backends.multihost.layout import Machine, SpreadError
 from wattlease_lab.backends.multihost.prepared import (
     CREDENTIALS_FOLDER,
     Prepared,
     prepare,
     require_empty,
 )
-from wattlease_lab.backends.multihost.status_poller import Awaited
 from wattlease_lab.scenario.fleets import FleetScenario, site_name
 from wattlease_lab.scenario.genesis import fleet_of, site_of
 
@@ -61,6 +61,12 @@ class PreparedFleet:
             )
             for event in self.plan.scenario.events
         }
+
+    def awaiting(self) -> list[Machine]:
+        """The machines of each cluster that has a fault which waits for an acceptance."""
+        scenario, own = self.plan.scenario, self.plan.scenario.own_faults
+        sites = {None if x in own else x.site for x in scenario.faults if x.on_accept}
+        return [each for site in sites for each in self.plan.layout.of(scenario, site).machines]
 
 
 def open_prepared(folder: Path) -> Prepared | PreparedFleet:

@@ -19,10 +19,10 @@ class HallsHost(plant_host.PlantHost):
     def _make_plant(self, genesis: Genesis, build: plant_orders.BuildPlant) -> Plant:
         order, hardware = cast(BuildHalls, build), genesis.hardware()
         shape = hardware.shape(order.halls)
-        self._draws_file = Path(order.draws_file)
         self._partial_jobs_file = Path(order.partial_jobs_file)
         self._partial_jobs_file.touch()
-        self._own = slice(shape.servers[0], shape.servers[-1] + 1) if shape.servers else None
+        own = slice(shape.servers[0], shape.servers[-1] + 1) if shape.servers else None
+        self._draws = draws.DrawsFile(Path(order.draws_file), own) if own else None
         board = self._make_board(shape)
         return Plant(board, hardware, genesis.running, copies.defer, self._zero, order.halls)
 
@@ -36,8 +36,8 @@ class HallsHost(plant_host.PlantHost):
                 file.write(msgspec.json.Encoder().encode_lines(jobs if self._recorder else early))
 
     def _look(self, sample: MeterSample) -> list[object]:
-        if self._recorder is not None and self._own is not None:
-            draws.append(self._draws_file, sample.t_s, self._plant, self._own)
+        if self._recorder is not None and self._draws is not None:
+            self._draws.append(sample.t_s, self._plant, self._watch)
         return []
 
 

@@ -58,7 +58,7 @@ class PlantRecord:
         watch, own = LeaseMonitor(site), self.machine.servers(site)
         due = deque(fault for fault in faults if fault.kind in _DOWN_KINDS)
         down: Counter[str] = Counter()
-        every = np.zeros((3, len(site.servers)))
+        every = np.zeros((3, len(site.servers)), np.uint64)
         for t_s, rows in draws.read(self._path.with_suffix(DRAWS_SUFFIX)):
             now_s = t_s + self._late_s
             while due and due[0].t_s <= now_s:
@@ -67,7 +67,7 @@ class PlantRecord:
                 (down.update if fault.phase == "begin" else down.subtract)(names)
                 watch.set_down(set(+down), fault.t_s)
             every[:, own.start : own.stop] = rows
-            if audit := watch.audit(now_s, every[0], every[1] > 0, every[2].astype(np.uint64)):
+            if audit := watch.audit_excess(now_s, every[0], every[1] > 0, every[2]):
                 yield audit
 
 
