@@ -9,6 +9,7 @@ from tests.lab.backends.simulated.sites import site
 from wattlease.control.leader import Leader
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.replica import Replica
+from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
 from wattlease.model.shares import SiteOutlook
 from wattlease_lab.backends.simulated.fleet.draw import draw_fleet
@@ -124,3 +125,20 @@ def test_a_refused_offer_is_excused_only_by_a_cut_that_kept_the_fleet_waiting(fo
     ask = run.clients.ask
     run.clients.ask = lambda request, *rest, **named: ask(greedy(request), *rest, **named)
     assert {each.rule for each in run.play().violations} == rules
+
+
+class BlamesItsBaseline(FleetReplica):
+    """It refuses its own offer, and states a baseline so low that this seems right."""
+
+    def _handle(self, request, caller, reply, now):
+        if isinstance(request, api.SubmitEvent) and request.event.id != "e":
+            request = api.SubmitEvent(replace(request.event, baseline_mw=2.7 * busy_mw(SITE)))
+        super()._handle(request, caller, reply, now)
+
+
+@pytest.mark.full
+def test_a_false_baseline_does_not_excuse_a_refused_offer():
+    event = replace(EVENT, drop_mw=99, take_offer=True)
+    run = three_sites(event=event, standard="budget", replica=BlamesItsBaseline)
+    assert {each.rule for each in run.play().violations} == {"target"}
+    assert [each.result for each in run.record.lines(EventAnswer)] == ["refused"] * 2

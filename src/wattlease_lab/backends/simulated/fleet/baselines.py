@@ -3,8 +3,8 @@
 The drill's check has to guess which seconds each site had free, so it gives only misses here.
 """
 
-from collections.abc import Iterator, Sequence
-from math import isclose
+from collections.abc import Container, Iterator, Sequence
+from math import inf, isclose
 
 from wattlease_lab.backends.simulated.baselines import off_the_truth
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
@@ -15,6 +15,7 @@ from wattlease_lab.record import DrillRecord
 
 UNLOGGED_S = 3.0
 """A report that reached the fleet's leader this lately may have been lost with that leader."""
+ROUNDING_W = 1e-3
 UNLOGGED_SHARE = 0.004
 """A baseline that has moved by less than this need not have been logged again."""
 
@@ -44,6 +45,34 @@ def check(
             ):
                 problems.append(f"at {site} {off}")
         yield from (Finding("target", f"{event.sent.id}: its baseline {x}") for x in problems)
+
+
+def check_refusals(
+    fleet: SimFleet, record: DrillRecord, records: Sequence[DrillRecord], leavers: Container[int]
+) -> Iterator[Finding]:
+    """Inside the budget. A baseline that has fallen excuses a refused offer, so it must be true.
+
+    A refusal logs no figure for each site. So its baseline must lie between the least and the most
+    that the sites' fresh and true reports add up to. One of the `leavers` may count for nothing.
+    """
+    for event in (each for each in exchanges(record.history) if not each.accepted):
+        least_w = most_w = 0.0
+        for number, (site, link) in enumerate(fleet.links.items()):
+            meter, servers = records[number].meter, len(fleet.sites[site].site.servers)
+            heard = (report for at_s, report in link.heard() if at_s <= event.answer.t_s)
+            figures_w = [0.0] * (number in leavers) + [
+                each.baseline_w
+                for each in heard
+                if not _is_stale(each, link, event)
+                and not (
+                    each.spans and off_the_truth(meter, None, servers, each.spans, each.range_w)
+                )
+            ]
+            least_w += min(figures_w, default=inf)
+            most_w += max(figures_w, default=0.0)
+        if not least_w - ROUNDING_W <= event.answer.baseline_mw * 1e6 <= most_w + ROUNDING_W:
+            problem = "its baseline is no sum of its sites' fresh and true reports"
+            yield Finding("target", f"{event.sent.id}: {problem}")
 
 
 def _is_stale(used: BaselineReport, link: LinkWatch, event: Exchange) -> bool:

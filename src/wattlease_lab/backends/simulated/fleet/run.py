@@ -196,6 +196,11 @@ class FleetRun:
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
         in_budget = self._plan.standard == "budget"
         judgement.findings += baselines.check(self.fleet, self.record, records, in_budget)
+        if in_budget:
+            leavers = self._upsets.leavers
+            judgement.findings += baselines.check_refusals(
+                self.fleet, self.record, records, leavers
+            )
         for cluster, record in zip(self.sites, records, strict=True):
             judgement.findings += self._check_site(cluster, record)
         return judgement
