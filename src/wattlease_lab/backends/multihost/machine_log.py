@@ -62,7 +62,7 @@ class Spent(_LogLine, tag="spent"):
 
 
 class Skew(_LogLine, tag="skew"):
-    """The most by which the machine's calendar is ahead of the leader's."""
+    """The most by which the machine's calendar is ahead of the first controller's."""
 
     ahead_s: float
 
