@@ -46,6 +46,7 @@ LIMITS: Mapping[Lane, RateLimit] = {
     # No event waits here, since the leader takes the most urgent first.
     "event": RateLimit(per_s=20, burst=2_000, under_way=500, in_flight=500),
     "occupancy": RateLimit(per_s=20, burst=20, under_way=4, in_flight=1),
+    "poll": RateLimit(per_s=200, burst=2000, under_way=250, in_flight=8),
     "status": RateLimit(per_s=2_000, burst=20_000, under_way=250),
     "change": RateLimit(per_s=500, burst=100_000, under_way=200),
     "preview": RateLimit(per_s=20, burst=50, under_way=20, in_flight=4),

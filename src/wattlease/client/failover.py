@@ -40,7 +40,8 @@ class _Record:
 class Failover:
     """Remembers, from call to call, who leads and who has been failing."""
 
-    def __init__(self, addresses: Sequence[str], send: Send) -> None:
+    def __init__(self, addresses: Sequence[str], send: Send, hedge_s: float | None = None) -> None:
+        self.hedge_s = hedge_s
         self._records = {address: _Record() for address in addresses}
         self._send = send
         self._leader: str | None = None
@@ -119,7 +120,7 @@ class _Race:
         self._message = message
         self._until = until
         self._urgent = urgent
-        self._hedge_s = URGENT_HEDGE_S if urgent else HEDGE_S
+        self._hedge_s = failover.hedge_s or (URGENT_HEDGE_S if urgent else HEDGE_S)
         self._tries: dict[asyncio.Task[bytes | ApiError], tuple[str, float]] = {}
         self._rest_until: dict[str, float] = defaultdict(float)
         self._errors: dict[str, ApiError] = {}

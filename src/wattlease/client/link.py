@@ -132,7 +132,7 @@ class HttpLink:
             self._headers["Authorization"] = f"Bearer {secret}"
         self._trust, self._tls = profile, profile.tls()
         self._session: aiohttp.ClientSession | None = None
-        self._ahead_s = 0.0
+        self.ahead_s = 0.0
         """How far the cluster's calendar is ahead of this machine's, by the last answer."""
 
     async def close(self) -> None:
@@ -163,7 +163,7 @@ class HttpLink:
         except (aiohttp.ClientError, OSError) as error:
             return HttpAnswer(ApiError("unavailable", f"the connection broke: {error}"), None)
         if cluster_s := response.headers.get(TIME_HEADER):
-            self._ahead_s = float(cluster_s) - time.time()
+            self.ahead_s = float(cluster_s) - time.time()
         outcome = body if response.status == 200 else _error(response.status, body)
         return HttpAnswer(outcome, response.headers.get(LEADER_HEADER))
 
@@ -171,7 +171,7 @@ class HttpLink:
         if not message.call:
             return {}
         left_s = message.until - asyncio.get_running_loop().time()
-        expires_s = time.time() + self._ahead_s + left_s
+        expires_s = time.time() + self.ahead_s + left_s
         return {CALL_HEADER: message.call, EXPIRES_HEADER: f"{expires_s:.3f}"}
 
     def _open(self) -> aiohttp.ClientSession:

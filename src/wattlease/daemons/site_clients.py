@@ -14,6 +14,8 @@ from wattlease.system import addresses
 from wattlease.system.service import start_task
 
 CALL_S = 4.0
+HEDGE_S = 0.4
+"""A far site that is well answers sooner. Asking all sites twice would swamp the fleet's leader."""
 WARM_EVERY_S = 5.0
 """Followers keep their connections open too, since a handshake would cost two round trips."""
 
@@ -62,9 +64,13 @@ class _SiteLine:
     def __init__(self, joined: JoinSite, open_link: OpenSiteLink) -> None:
         self.joined, profile = joined, SiteProfile(joined)
         self.polls, self.shares = (
-            AsyncClient(profile, timeout_s=CALL_S, link=open_link(joined.name, profile))
+            AsyncClient(
+                profile, timeout_s=CALL_S, link=open_link(joined.name, profile), hedge_s=HEDGE_S
+            )
             for _ in range(2)
         )
+        self.urgent: list[ShareRequest] = []
+        """The urgent requests that are under way."""
         self._tasks: set[asyncio.Task[None]] = set()
         self.start(self._keep_warm())
 
@@ -99,13 +105,28 @@ class SiteClients:
         return joined.name in self._lines and self._lines[joined.name].joined == joined
 
     def ask(self, number: int, request: ShareRequest, urgent: bool) -> None:
+        """A repeat of an urgent request is dropped while the first is still being tried."""
         line = self._lines[request.site]
-        line.start(self._call(line.shares if urgent else line.polls, number, request))
+        if not urgent:
+            line.start(self._call(line.polls, number, request))
+        elif request not in line.urgent:
+            line.urgent.append(request)
+            line.start(self._call_urgently(line, number, request))
+
+    async def _call_urgently(self, line: _SiteLine, number: int, request: ShareRequest) -> None:
+        try:
+            outcome = await _outcome(line.shares, request)
+        finally:
+            line.urgent.remove(request)
+        self._answered(number, outcome)
 
     async def _call(self, client: AsyncClient, number: int, request: ShareRequest) -> None:
-        try:
-            outcome: Outcome = await client.call(request)
-        except ApiError as error:
-            passing = error.code in ("unavailable", "rate_limited")
-            outcome = Problem("unavailable" if passing else "invalid", error.message)
-        self._answered(number, outcome)
+        self._answered(number, await _outcome(client, request))
+
+
+async def _outcome(client: AsyncClient, request: ShareRequest) -> Outcome:
+    try:
+        return await client.call(request)
+    except ApiError as error:
+        passing = error.code in ("unavailable", "rate_limited")
+        return Problem("unavailable" if passing else "invalid", error.message)

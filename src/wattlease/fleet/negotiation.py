@@ -27,6 +27,9 @@ SILENT_S = 1.2
 """A site that says nothing for this long is left out. One that lives answers a poll sooner."""
 SLOW_S = 5.0
 """So is one that answers polls, but not what it was asked."""
+PROMPT_S = 0.6
+SPARING_COST = 0.02
+"""A site that took longer to answer is not asked again, if that loses only this share more work."""
 LONGEST_S = 8.0
 """The answer comes before a client's usual 10 s are over."""
 ASK_AGAIN_S = 0.5
@@ -69,6 +72,7 @@ class ShareTalks:
         """Each split that has been asked for, and whether it has cover."""
         self._asked: dict[str, list[ShareHold]] = {}
         self._asked_at: dict[str, LeaseTime] = {}
+        self._slow: set[str] = set()
         self._quotes: dict[str, ShareQuote | None] | None = None
         """By site, once they have been asked for. None for one that is still to come."""
 
@@ -81,6 +85,8 @@ class ShareTalks:
             if (choice := self._agreed(asked, has_cover, now)) is not None:
                 return choice
         self._ask_again(now)
+        overdue = (site for site, at in self._asked_at.items() if now - at > PROMPT_S)
+        self._slow.update(filter(self._owes_answer, overdue))
         in_time = now < self._began_at + LONGEST_S
         if in_time and any(self._is_awaited(site, now) for site in self._asked_at):
             return None
@@ -214,7 +220,7 @@ class ShareTalks:
             self._best(site, now),
             self.peak_w(site),
         )
-        fixed = Bid(best.limit_w, best.limit_w, best.safe_w) if best else Bid(peak_w, peak_w)
+        fixed = _as_held(best) if best else Bid(peak_w, peak_w)
         if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
             return fixed
         if self.event in contact.shares and contact.shares[self.event].withdrawn:
@@ -242,9 +248,13 @@ class ShareTalks:
         has_cover = least_w(bids) < self.target_w or not self._budget_is_spent(
             self.standing(now), now
         )
-        counted = bids if has_cover else [bid._replace(safe_w=0.0) for bid in bids]
-        if (limits_w := SiteMarket(counted).cheapest(self.target_w)) is None:
+        if (limits_w := _market(bids, has_cover).cheapest(self.target_w)) is None:
             return False
+        if (sparing := self._sparing_the_slow(bids, now)) != bids:
+            cost = SiteMarket(bids).cost
+            spared_w = _market(sparing, has_cover).cheapest(self.target_w)
+            if spared_w and cost(spared_w) <= cost(limits_w) * (1 + SPARING_COST):
+                bids, limits_w = sparing, spared_w
         each = zip(self.stakes, bids, limits_w, strict=True)
         self._tried.append(
             (
@@ -253,6 +263,11 @@ class ShareTalks:
             )
         )
         return True
+
+    def _sparing_the_slow(self, bids: list[Bid], now: LeaseTime) -> list[Bid]:
+        """With each site that was slow to answer left at what it already holds."""
+        held = (self._best(site, now) if site in self._slow else None for site in self.stakes)
+        return [_as_held(hold) if hold else bid for hold, bid in zip(held, bids, strict=True)]
 
     def _hold_for(self, site: str, bid: Bid, limit_w: float, now: LeaseTime) -> ShareHold | None:
         if bid.floor_w == bid.top_w:
@@ -318,3 +333,11 @@ class ShareTalks:
         if largest := max(able, key=lambda it: self.peak_w(it.name), default=None):
             causes.append(f"at {largest.name}, {self._floor(largest, now).limited_by}")
         return "; ".join(causes)
+
+
+def _as_held(hold: ShareHold) -> Bid:
+    return Bid(hold.limit_w, hold.limit_w, hold.safe_w)
+
+
+def _market(bids: list[Bid], has_cover: bool) -> SiteMarket:
+    return SiteMarket(bids if has_cover else [bid._replace(safe_w=0.0) for bid in bids])

@@ -18,6 +18,7 @@ class Budget(NamedTuple):
 BUDGETS: dict[Lane, Budget] = {
     "event": Budget(0.30, 3.0),
     "occupancy": Budget(0.10, 3.0),
+    "poll": Budget(0.15, 3.0),
     "status": Budget(0.10, 0.5),
     "change": Budget(0.15, 0.5),
     "preview": Budget(0.05, 1.0),

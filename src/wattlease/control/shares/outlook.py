@@ -1,5 +1,6 @@
 """What a site could give its fleet, and at what cost."""
 
+from collections.abc import Callable
 from itertools import cycle
 from zlib import crc32
 
@@ -27,27 +28,34 @@ from wattlease.model.shares import (
     SiteTerms,
 )
 from wattlease.model.spoken import spoken, watts
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, LeaseTime
 
 TYPICAL_DEADLINE_S = 10.0
 TYPICAL_HOLD_S = 3600.0
 PADDING_S = 2.0
 """A fleet widens each window by up to this much, for the difference between calendars."""
 PRICES = 48
+HINTS_STAND_S_A_SERVER = 30e-6
+"""Fifty times what it takes to renew them: 0.36 s at 12,000 servers, and 4.5 s at 150,000."""
 
 
 class Outlooks:
-    """A fleet polls every second, so each poll makes just one floor, or the prices, afresh."""
+    """Power, the baseline and the shares are fresh in every answer, since promises rest on them.
 
-    def __init__(self, leader: Leader) -> None:
-        self._leader, self._state = leader, leader.ledger.state
+    The rest are hints, which cost far more to make. A poll renews the status and just one floor, or
+    the prices. At a large site most polls renew nothing.
+    """
+
+    def __init__(self, leader: Leader, make_status: Callable[[LeaseTime], views.Status]) -> None:
+        self._leader, self._state, self._make_status = leader, leader.ledger.state, make_status
         self._floors: dict[float, ShareQuote] = {}
         self._terms: SiteTerms | None = None
         self._turns = cycle([*views.OFFER_DEADLINES_S, None])
+        self._hints: tuple[views.Status, SiteTerms] | None = None
+        self._renewed_at = LONG_AGO
 
-    def outlook(
-        self, request: api.GetOutlook, status: views.Status, place: LogPlace, now: LeaseTime
-    ) -> SiteOutlook:
+    def outlook(self, request: api.GetOutlook, place: LogPlace, now: LeaseTime) -> SiteOutlook:
+        status, terms = self._fresher_hints(request.firm, now)
         leader, state, view = self._leader, self._state, self._leader.view()
         at = leader.clock.calendar(now)
         listed = ((name, share_state(state, name, place, at)) for name in state.fleet.shares)
@@ -55,7 +63,7 @@ class Outlooks:
         digest = 1 + crc32(
             msgspec.json.encode([(name, it.held, it.withdrawn) for name, it in shares.items()])
         )
-        baseline_w = status.baseline_mw * 1e6
+        baseline_w = leader.baselines.power_w(view, WHOLE_SITE)
         fallen_w = leader.baselines.fallen_w(view, WHOLE_SITE, at.timestamp())
         unsure = too_unsure(
             view,
@@ -68,10 +76,10 @@ class Outlooks:
             calendar_s=at.timestamp(),
             tied=state.fleet.names is not None and not state.awaits_shares,
             facts=SiteFacts(baseline_w, fallen_w, most_w(view, WHOLE_SITE), state.history),
-            terms=self._fresher_terms(request.firm, now),
-            power_w=max(status.power_mw, 0.0) * 1e6,
+            terms=terms,
+            power_w=max(float(view.estimate_w.sum()) + view.overhead_w, 0.0),
             estimated_w=max(status.estimated_mw, 0.0) * 1e6,
-            work_share=status.work_share,
+            work_share=leader.power_recorder.work_share,
             steady=status.steady,
             servers=status.servers,
             jobs=status.jobs,
@@ -113,6 +121,13 @@ class Outlooks:
         slack_w = float(admission.slack_w) if drop_w else 0.0
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
         return max(firm, self.operators_floor(window.hold_s), key=lambda quote: quote.floor_w)
+
+    def _fresher_hints(self, firm: bool, now: LeaseTime) -> tuple[views.Status, SiteTerms]:
+        stand_s = HINTS_STAND_S_A_SERVER * self._leader.inventory.count
+        if firm or self._hints is None or now >= self._renewed_at + stand_s:
+            self._hints = self._make_status(now), self._fresher_terms(firm, now)
+            self._renewed_at = now
+        return self._hints
 
     def _fresher_terms(self, firm: bool, now: LeaseTime) -> SiteTerms:
         view, turn = self._leader.view(), next(self._turns) if self._terms else TYPICAL_DEADLINE_S

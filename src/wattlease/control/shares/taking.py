@@ -50,7 +50,7 @@ class ShareDesk:
     ) -> None:
         self._leader, self._tenure, self._status, self._eras = leader, tenure, status, eras
         self._state, self._clock = leader.ledger.state, leader.clock
-        self._outlooks = Outlooks(leader)
+        self._outlooks = Outlooks(leader, status)
 
     @property
     def _place(self) -> LogPlace:
@@ -82,7 +82,7 @@ class ShareDesk:
         era = self._eras.present(self._state.fleet)
         if era and era == request.checked_era and not self._state.fleet.era.checked:
             self._tenure.append(EraChecked(era), "", lambda: None)
-        outlook = self._outlooks.outlook(request, self._status(now), self._place, now)
+        outlook = self._outlooks.outlook(request, self._place, now)
         return replace(outlook, era=era)
 
     def _quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
