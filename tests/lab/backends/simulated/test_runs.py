@@ -32,6 +32,7 @@ def test_a_random_run_breaks_nothing(seed):
 
 @pytest.mark.full
 @pytest.mark.timeout(3600)
+@pytest.mark.cores(1)  # The longest test of all: at idle priority, CI would wait for it.
 def test_a_month_of_events_breaks_nothing():
     run = Run(draw_month(1))
     outcome = run.play()
