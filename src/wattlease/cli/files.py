@@ -12,7 +12,7 @@ Folder = Annotated[Path, typer.Argument(help="Where to write them. It is made if
 Outcome = Literal["written", "unchanged", "kept"]
 
 _PACKAGE = Path(__file__).parents[1]
-_EXAMPLES = ("site.toml", "inventory.csv")
+_EXAMPLES = ("site.toml", "inventory.csv", "contract.toml")
 
 
 def command(folder: Folder = Path("deploy")) -> None:

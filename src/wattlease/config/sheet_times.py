@@ -48,7 +48,7 @@ def read_moment(text: str, zone: tzinfo | None, day: date | None = None) -> date
         raise ValueError(f"{text!r} has no date: write it like {EXAMPLE}, or add a date column")
     if day.year not in range(2000, 3000):
         raise ValueError(f"{text!r} is not in the years 2000 to 2999")
-    wall = datetime.combine(day, time()) + _since_midnight(found)
+    wall = datetime.combine(day, time()) + since_midnight(found)
     if found["utc"] or found["offset"]:
         return datetime.fromisoformat(wall.isoformat() + (found["offset"] or "Z"))
     if zone is None:
@@ -69,7 +69,7 @@ def has_day(text: str) -> bool:
     return re.match(r"\d\d?:", text) is None
 
 
-def _since_midnight(found: re.Match[str]) -> timedelta:
+def since_midnight(found: re.Match[str]) -> timedelta:
     hour, half = int(found["hour"]), (found["half"] or "").upper()
     hours = hour % 12 + 12 * (half == "PM") if half else hour
     since = timedelta(

@@ -122,7 +122,7 @@ class FleetLedgerHandler(CommonHandler[FleetChange]):
             case api.GetSplit():
                 return share_views(splits.get(self._event(request.id).request.id, {}))
             case api.GetStatement():
-                return statement(request.month, self._fleet, State(events=self._state.events), at)
+                return statement(request, self._fleet, State(events=self._state.events), at)
             case api.ListReserves() | api.ListStandingLimits():  # Adapters look wherever they run.
                 return views.Page([], 0)
         return super()._read(request, now)

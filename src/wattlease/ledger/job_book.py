@@ -82,14 +82,15 @@ class JobBook:
         job.lent_s += lost_s
         return job
 
-    def charge(self, lost_s: dict[int, float], at: datetime) -> None:
-        """Add to what these jobs, and their teams, have lost."""
+    def charge(self, lost_s: dict[int, float], at: datetime) -> dict[str, float]:
+        """Add to what these jobs, and their teams, have lost. Gives each team's server-seconds."""
         by_team_s: defaultdict[str, float] = defaultdict(float)
         for number, more_s in lost_s.items():
             if job := self.state.jobs.get(number):
                 job.lost_s += more_s
                 by_team_s[job.team] += more_s * job.spec.servers
         charge_teams(self.state.teams, by_team_s, at)
+        return by_team_s
 
     def count_time(self, counted: entries.TimeCounted) -> list[JobRecord]:
         self.state.counted_s, changed = counted.counted_s, []

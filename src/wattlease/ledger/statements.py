@@ -1,6 +1,6 @@
 """The history and monthly statements, from the ledger alone."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from datetime import UTC, datetime, timedelta
 
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
@@ -10,13 +10,16 @@ from wattlease.ledger.points import points_of
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
 from wattlease.ledger.standing_views import stated_limits
+from wattlease.ledger.terms import TermsHistory
 from wattlease.model import api
 from wattlease.model.api import ProblemError
 from wattlease.model.chronicle import (
     MOST_DAYS_A_REQUEST,
+    AskedPart,
     HourView,
     StatedEvent,
     StatedReserve,
+    StatedTerms,
     Statement,
     month_span,
 )
@@ -31,14 +34,12 @@ def history(request: api.GetHistory, state: State) -> list[HourView]:
     return [_hour_view(hour) for hour in _between(state.hours, request.since, request.until)]
 
 
-def statement(month: str, site: str, state: State, at: datetime) -> Statement:
-    since, until = month_span(month)
+def statement(request: api.GetStatement, site: str, state: State, at: datetime) -> Statement:
+    since, until = _edges(request)
     asked = [event for event in state.events.values() if since <= event.due < min(until, at)]
     accepted = sorted((x for x in asked if x.target_w is not None), key=lambda x: x.due)
     events, hours = [*map(_stated, accepted)], _between(state.hours, since, until)
-    available_s = Counter[str]()
-    for hour in hours:
-        available_s.update(hour.available_s)
+    available_s = _available_s(hours, state.reserves, since, until)
     fired = Counter(event.reserve for event in events)
     missed = Counter(event.reserve for event in events if event.verdict in ("missed", "short"))
     reserves = []
@@ -50,15 +51,53 @@ def statement(month: str, site: str, state: State, at: datetime) -> Statement:
             )
     return Statement(
         site=site,
-        month=month,
+        month=request.month,
         complete=until <= at and all(event.closed for event in accepted),
         events=events,
         reserves=reserves,
         standing_limits=list(stated_limits(state.standing_limits.values(), since, until)),
         refused=len(asked) - len(accepted),
-        watched_h=sum(hour.watched_s for hour in hours) / HOUR_S,
-        consumed_mwh=sum(hour.energy_j for hour in hours) / HOUR_S / 1e6,
+        watched_h=sum(x.watched_s * _inside(x, since, until) for x in hours) / HOUR_S,
+        consumed_mwh=sum(x.energy_j * _inside(x, since, until) for x in hours) / HOUR_S / 1e6,
+        terms=[*map(_stated_terms, accepted)] if request.terms else [],
     )
+
+
+def _edges(request: api.GetStatement) -> tuple[datetime, datetime]:
+    first, last = month_span(request.month)
+    since, until = request.since or first, request.until or last
+    if (request.since is None) != (request.until is None):
+        raise ProblemError("invalid", "give both since and until, or neither")
+    if max(abs(since - first), abs(until - last)) >= timedelta(days=1):
+        raise ProblemError("invalid", "since and until must be within a day of the month's edges")
+    return since, until
+
+
+def _span_of(hour: Hour) -> tuple[datetime, datetime]:
+    start = datetime.fromtimestamp(hour.number * HOUR_S, UTC)
+    return start, start + timedelta(hours=1)
+
+
+def _inside(hour: Hour, since: datetime, until: datetime) -> float:
+    """The share of the hour that is in the span. In India, a month begins half way through one."""
+    start, end = _span_of(hour)
+    return (min(end, until) - max(start, since)) / (end - start)
+
+
+def _available_s(
+    hours: list[Hour], reserves: dict[str, ReserveRecord], since: datetime, until: datetime
+) -> defaultdict[str, float]:
+    """An hour that lies in two months is shared by how long the reserve was sold in each."""
+    available_s = defaultdict[str, float](float)
+    for hour in hours:
+        start, end = _span_of(hour)
+        is_split = start < since or until < end
+        for name, span_s in hour.available_s.items():
+            share = 1.0
+            if is_split and name in reserves and (sold_s := _sold_s(reserves[name], start, end)):
+                share = _sold_s(reserves[name], max(start, since), min(end, until)) / sold_s
+            available_s[name] += span_s * share
+    return available_s
 
 
 def _between(hours: list[Hour], since: datetime, until: datetime) -> list[Hour]:
@@ -92,6 +131,32 @@ def _stated(event: EventRecord) -> StatedEvent:
         owed_mw=max(counted_from_w(event) - event.stacked_w - event.owed_w, 0.0) / 1e6,
         delivered_mwh=figures.delivered_mwh,
     )
+
+
+def _stated_terms(event: EventRecord) -> StatedTerms:
+    request, every = event.request, TermsHistory(event)
+    return StatedTerms(
+        id=request.id,
+        parts=[
+            _asked(event, terms.request, terms.since, terms.until)
+            for terms in every.views(range(len(every)))
+            if terms.since and terms.until
+        ],
+        programme=request.programme or None,
+        reserve=event.reserve,
+        hall=request.hall,
+        baseline_mw=None if request.hall else request.baseline_mw,
+        eased_by=[] if event.reserve else every.eased_by(),
+        lost_server_s=event.lost_by_team and dict(event.lost_by_team),
+    )
+
+
+def _asked(
+    event: EventRecord, request: api.EventRequest, since: datetime, until: datetime
+) -> AskedPart:
+    if request.hall and request.limit_mw:
+        return AskedPart(since, until, max(counted_from_w(event) / 1e6 - request.limit_mw, 0.0))
+    return AskedPart(since, until, request.drop_mw, request.limit_mw)
 
 
 def _sold_s(reserve: ReserveRecord, since: datetime, until: datetime) -> float:

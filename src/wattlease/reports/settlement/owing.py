@@ -1,0 +1,86 @@
+"""The energy that events owe in one interval, when they may overlap and have several buyers."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+from itertools import pairwise
+from typing import NamedTuple
+
+from wattlease.config.contract_file import Contract
+from wattlease.model.chronicle import AskedPart, StatedTerms
+from wattlease.model.names import composed
+
+
+class Obligation(NamedTuple):
+    """A part of an event's window, in Unix time."""
+
+    since_s: float
+    until_s: float
+    part: AskedPart
+    event: StatedTerms
+    is_ours: bool
+    """This contract pays for it."""
+
+
+class OwedEnergy(NamedTuple):
+    ours_mwh: float
+    """To this contract."""
+    all_mwh: float
+
+
+def covers_reserve(contract: Contract, name: str) -> bool:
+    if contract.reserves is None:
+        return contract.programme is None
+    patterns = [*map(composed, contract.reserves)]
+    return composed(name) in patterns or any(fnmatchcase(composed(name), x) for x in patterns)
+
+
+def covers(contract: Contract, event: StatedTerms) -> bool:
+    if event.reserve:
+        return covers_reserve(contract, event.reserve)
+    return composed(event.programme or "") == composed(contract.programme or "")
+
+
+def obligations(events: Sequence[StatedTerms], contract: Contract) -> list[Obligation]:
+    return [
+        Obligation(x.since.timestamp(), x.until.timestamp(), x, event, covers(contract, event))
+        for event in events
+        for x in event.parts
+    ]
+
+
+def owed_energy(
+    asked: Sequence[Obligation], since_s: float, until_s: float, baseline_mw: float
+) -> OwedEnergy:
+    changes_s = (at_s for each in asked for at_s in (each.since_s, each.until_s))
+    edges_s = sorted({since_s, until_s, *(x for x in changes_s if since_s < x < until_s)})
+    ours_mwh = all_mwh = 0.0
+    for start_s, end_s in pairwise(edges_s):
+        in_force = [each for each in asked if each.since_s <= start_s < each.until_s]
+        ours_mw = _drop_mw([each for each in in_force if each.is_ours], baseline_mw)
+        others_mw = _drop_mw([each for each in in_force if not each.is_ours], baseline_mw)
+        owed_mwh = _drop_mw(in_force, baseline_mw) * (end_s - start_s) / 3600
+        all_mwh += owed_mwh
+        # One fall can meet both a limit and another buyer's drop. They then share it.
+        ours_mwh += ours_mw and owed_mwh * ours_mw / (ours_mw + others_mw)
+    return OwedEnergy(ours_mwh, all_mwh)
+
+
+def _drop_mw(in_force: Sequence[Obligation], baseline_mw: float) -> float:
+    """The least fall that meets them all. Programmes, halls and firings add up."""
+    fired_mw = limited_mw = 0.0
+    programmes = defaultdict[str | None, dict[str | None, float]](dict)
+    for each in in_force:
+        event, drop_mw = each.event, each.part.drop_mw or 0.0
+        if each.part.limit_mw is not None:
+            limited_mw = max(limited_mw, baseline_mw - each.part.limit_mw)
+        elif event.reserve:
+            fired_mw += drop_mw
+        else:
+            deepest_mw = programmes[event.programme]
+            deepest_mw[event.hall] = max(deepest_mw.get(event.hall, 0.0), drop_mw)
+    dropped_mw = sum(
+        max(by_hall.get(None, 0.0), sum(mw for hall, mw in by_hall.items() if hall))
+        for by_hall in programmes.values()
+    )
+    return max(limited_mw, dropped_mw) + fired_mw
