@@ -184,6 +184,13 @@ def test_encodings(tmp_path, encoding):
     assert read(tmp_path, LAYOUTS["24:00"][0](slots), encoding=encoding) == truth(slots)
 
 
+def test_a_unit_is_not_mistaken_for_a_part_of_itself(tmp_path):
+    slots = slots_of()[:4]
+    for heading in ("k Wh", "kW h", "kW-h", "KWHR", "ImportKWh", "usage_kwh", "kW hours"):
+        write, _ = listed(f"Start,{heading}", lambda x: f"{x.start},{x.kwh}")
+        assert read(tmp_path, write(slots)) == truth(slots), heading
+
+
 def test_a_doubled_hour_that_a_spreadsheet_sorted_is_not_used(tmp_path):
     slots = sorted(slots_of(), key=lambda x: x.clock_end)
     loads = read(tmp_path, LAYOUTS["local starts"][0](slots), time_zone="Europe/Oslo")

@@ -10,7 +10,11 @@ from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.meterfile.sheet import SAMPLED_ROWS, MeterSheet, words_of
 
 _SPELLED = {unit.lower(): unit for unit in get_args(MeterUnit)}
-_UNIT = re.compile(r"((?:[km]|(?<![^\W_]))w)(?:h ?/ ?h|(h))?(?![^\W\d_])", re.IGNORECASE)
+_UNIT = re.compile(
+    r"(?:(?<![^\W\d_])|(?-i:(?<=[a-z])(?=[KM])))"  # A word begins, perhaps as in `ImportKWh`.
+    r"(?:([km])[ _]?)?(w)(?:h ?/ ?h|[-\u00b7. _]?(h)(?:rs?|ours?)?)?(?![^\W\d_])",
+    re.IGNORECASE,
+)
 _NOT_ACTIVE = re.compile(r"[km]var?h?(?![^\W\d_])", re.IGNORECASE)
 _UNIT_WORDS = {"unit", "units", "uom", "einheit", "unité", "enhet", "eenheid", "unidad"}
 _MULTIPLIER_WORDS = {"multiplier", "constant", "wandlerfaktor"}

@@ -6,6 +6,7 @@ from contextlib import suppress
 from datetime import date, timedelta
 from functools import lru_cache
 from typing import NamedTuple
+from unicodedata import normalize
 
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.sheet_times import MAX_LENGTH, read_day, since_midnight
@@ -101,7 +102,7 @@ def number_reader(
 
 
 def read_number(text: str, mark: str) -> float | None:
-    text = " ".join(text.replace("\u2212", "-").split())
+    text = " ".join(normalize("NFKC", text).replace("\u2212", "-").split())
     if not _NUMBERS[mark].fullmatch(text):
         return None
     digits = re.sub(r"[ '\u2019,]" if mark == "point" else r"[ '\u2019.]", "", text)

@@ -1,7 +1,7 @@
 """Reads a revenue meter's files into one series."""
 
 from collections.abc import Sequence
-from datetime import tzinfo
+from datetime import datetime, tzinfo
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,7 +48,9 @@ def read_meter(paths: Sequence[Path], contract: Contract) -> MeterSeries:
 def _read_file(path: Path, contract: Contract) -> MeterSeries:
     text = read_text(path)
     if text.startswith("PK\x03\x04") or "\0" in text[:100] or text.lstrip().startswith("<"):
-        raise SiteFileError(path, None, "is a workbook or XML: save or export it as CSV")
+        raise SiteFileError(
+            path, None, "is a workbook, XML or damaged text: save or export it as CSV"
+        )
     try:
         return _series(path, find_sheet(path, text, contract.meter.only), contract)
     except MeterFileError as error:
@@ -58,6 +60,7 @@ def _read_file(path: Path, contract: Contract) -> MeterSeries:
 def _series(path: Path, sheet: MeterSheet, contract: Contract) -> MeterSeries:
     terms, file = contract.meter, _understood(sheet, contract)
     cells, step_s = placed(file.series, file.zone or contract.zone), file.series.step.seconds
+    _check_in_step(cells, step_s, contract.zone)
     lines = {cell.text: cell.line for cell in file.series.cells}
     number = number_reader(lines, terms.decimal, sheet.delimiter)
     factor, readings = amounts.multiplier(sheet, terms), []
@@ -76,6 +79,14 @@ def _series(path: Path, sheet: MeterSheet, contract: Contract) -> MeterSeries:
         cause = f"the hour that {contract.zone} repeats on {doubt.wall:%Y-%m-%d} is not there twice"
         raise MeterFileError(f"{cause} in order", doubt.line, ZONE_SETTING)
     return MeterSeries(step_s, found, [_in_words(path, file, contract)])
+
+
+def _check_in_step(cells: list[PlacedCell], step_s: int, zone: tzinfo) -> None:
+    for each in cells:
+        start = datetime.fromtimestamp(each.start_s, zone)
+        if (60 * start.minute + start.second) % step_s:
+            cause = f"an interval from {start:%H:%M:%S} is out of step with the hours in {zone}"
+            raise MeterFileError(cause, each.cell.line)
 
 
 def _understood(sheet: MeterSheet, contract: Contract) -> _UnderstoodFile:

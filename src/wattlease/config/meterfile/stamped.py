@@ -152,7 +152,7 @@ def _step(cells: list[ShownCell]) -> timedelta:
     if HOUR % step or step % MINUTE:
         raise MeterFileError(f"its readings are {step} apart, and not minutes that divide an hour")
     for wall, line in lines.items():
-        if (wall - wall.replace(minute=0, second=0)) % step:
+        if (wall - cells[0].wall) % step:
             raise MeterFileError(f"{wall} is out of step with readings {step} apart", line)
     for gap, run in groupby(gaps, key=lambda each: each[0]):
         if step < gap <= HOUR and len(alike := list(run)) >= LONGER_IN_A_ROW:
