@@ -53,4 +53,4 @@ code gave the same orders in all four. So even a longer message re-rolls the sim
 - A shared server's loss goes to one team, since the ledger holds it as one job.
 - A Slurm comment or a pod's annotation can still refuse pauses. The site file bounds those, and a team's terms do not.
 - Parking and a reserve's ladder do not take turns.
-- The simulator's random runs have only the default team.
+- The simulator's random runs have several teams only with `--teams`.
