@@ -13,6 +13,11 @@ from wattlease.model.api import EventRequest
 pytestmark = pytest.mark.full
 
 
+def lost_server_s(site):
+    """It goes on rising until the job is back at full speed."""
+    return sum(job.lost_s * job.servers for job in site.client.trace("e").costs)
+
+
 def test_a_real_client_settles_a_month():
     with Rehearsal() as site:
         site.run_job("j", pause="freeze")
@@ -20,7 +25,8 @@ def test_a_real_client_settles_a_month():
         event = site.client.submit_event(EventRequest("e", 10, 4.5, drop_mw=800e-6))
         assert event.result == "accepted"
         months = sorted({f"{at.astimezone(OSLO):%Y-%m}" for at in (event.due, event.end)})
-        wait_for(lambda: site.client.trace("e").complete)
+        wait_for(lambda: site.client.event("e").state == "ended" and lost_server_s(site))
+        least_s = lost_server_s(site)
         hour = event.due.replace(minute=0, second=0, microsecond=0)
         readings = (f"{hour + timedelta(minutes=30 * x)},{1 + (x < 0)}" for x in range(-2200, 4))
         (site.folder / "meter.csv").write_text("\n".join(["start,kW", *readings]))
@@ -38,6 +44,5 @@ def test_a_real_client_settles_a_month():
         assert {(x["baseline_mw"], x["metered_mw"]) for x in intervals} == {("0.002", "0.001")}
         assert sum(float(x["paid_mwh"]) for x in intervals) == pytest.approx(1e-6, rel=1e-4)
         [cost] = (row for row in rows("money.csv") if row["kind"] == "jobs")
-        lost_server_s = sum(job.lost_s * job.servers for job in site.client.trace("e").costs)
         assert cost["item"] == "default"
-        assert 3600 * float(cost["quantity"]) == pytest.approx(lost_server_s)
+        assert least_s - 1e-3 < 3600 * float(cost["quantity"]) < lost_server_s(site) + 1e-3
