@@ -26,7 +26,7 @@ None was built both ways.
 | choice | instead of | why |
 | --- | --- | --- |
 | Settle in the client | uploading the meter to the leader | Prices and readings stay out of the log, and a large file cannot hold up a round |
-| The request carries the month's edges | a zone's name | The cores read no files, and a zone is one. The zone is in the contract, so a fleet can be settled too |
+| The request carries the month's edges | a zone's name | The cores read no files, and a zone is one |
 | Each event keeps its loss by team | summing its jobs when asked | Jobs' costs go with the trace after 100 events, which a schedule reaches in days. A forgotten job has no team. Old events keep 20 teams and the rest's sum |
 | A baseline is a profile by the clock, read only from the chosen days | the same elapsed offset from each like day | For an event at 01:00, the adjustment would read the evening before each like day, which may have had an event |
 | A part of an interval owes in proportion, and pay stops at what is owed | whole intervals only | A window that opens at 14:00:10 and lasts 30 minutes has one whole quarter hour. The cap keeps its last 10 s from earning a quarter hour's noise |
@@ -40,7 +40,7 @@ None was built both ways.
 the example had forgotten that a holiday is a like day for a Sunday, and the code was right. The money had not moved, because that day's load is flat, and a ratio then cancels the days.
 So the test asserts the days too.
 
-**22 layouts**, each at three interval lengths and across both changes of clocks, read back as the load that they were written from. They imitate utilities' exports as we know them. No real utility's file was to hand.
+**23 layouts**, each at three interval lengths and across both changes of clocks, read back as the load that they were written from. They imitate utilities' exports as we know them. No real utility's file was to hand.
 
 **221 respellings** of four of those files, as spreadsheets and people would save them, found one silent misreading. The heading `k Wh` was read as Wh, a thousand times too little.
 The same pattern would have read `kW h` as kW. A unit is now matched whole. Full-width digits were missing readings, and hourly readings with a half-hour offset were refused; both now read.

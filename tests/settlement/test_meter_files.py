@@ -133,6 +133,9 @@ LAYOUTS = {
     "ends in winter time": listed(
         "End,kW", lambda x: f"{x.end.astimezone(WINTER):%F %H:%M},{x.kw}", time_zone="UTC+1"
     ),
+    "CET even in summer": listed(
+        "Start,kW", lambda x: f"{x.start:%F %H:%M} CET,{x.kw}", time_zone="Europe/Oslo"
+    ),
     "no edge": listed("Timestamp,kW", lambda x: f"{x.start:%F %H:%M},{x.kw}", stamp="start"),
     "a multiplier": listed(
         "Multiplier,4\nStart,kW", lambda x: f"{x.start:%F %H:%M},{x.kw / 4}", multiplier=4
@@ -229,6 +232,8 @@ REFUSED = {
     "which of 'Max kW'": short("Start,Max kW", 5, 6),
     "says CET": short("All times are CET\nStart,kW", 5, 6),
     r"says UTC\+1": short("Start (UTC+1),kW", 5, 6),
+    "says Time zone: Eastern": short("Time zone: Eastern\nStart,kW", 5, 6),
+    "says utc": short("all times utc\nStart,kW", 5, 6),
     "only rise": short("Start,kWh", *range(1000, 1030)),
     "are mixed": short("Start,kWh", *"56565656", minutes=(0, 60, 120, 180, 195, 210, 225, 240)),
     "out of step": short("Start,kWh", 5, 6, 5, minutes=(7, 22, 37)),

@@ -27,6 +27,5 @@ def test_it_fits_the_screen_and_names_stay_text(page, tmp_path, width):
     assert page.locator(".short").all_text_contents() == ["0.333"]
     for part in page.locator("html, .panel").all():
         assert part.evaluate("it => it.scrollWidth <= it.clientWidth")
-    page.locator(".short").scroll_into_view_if_needed()
     box = page.locator(".short").bounding_box()
     assert box["x"] >= 0 and box["x"] + box["width"] <= width

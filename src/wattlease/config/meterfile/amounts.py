@@ -20,7 +20,16 @@ _UNIT_WORDS = {"unit", "units", "uom", "einheit", "unité", "enhet", "eenheid", 
 _MULTIPLIER_WORDS = {"multiplier", "constant", "wandlerfaktor"}
 _READING_WORDS = {"usage", "consumption", "value", "quantity", "energy", "demand", "load", "power"}
 _OTHER_WORDS = {
-    *("export", "exported", "generation", "generated", "received", "production", "solar"),
+    *(
+        "export",
+        "exported",
+        "generation",
+        "generated",
+        "received",
+        "production",
+        "solar",
+        "reactive",
+    ),
     *("einspeisung", "max", "maximum", "peak", "min", "minimum", "contracted", "baseline"),
 }
 """A column that is headed so has the right unit, but is not the site's mean load."""

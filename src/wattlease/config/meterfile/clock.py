@@ -14,7 +14,7 @@ from wattlease.config.meterfile.sheet import MeterSheet, words_of
 ZONE_WORDS = {"zone", "timezone", "tz", "offset", "zeitzone"}
 ZONE_SETTING = 'time_zone, like "Europe/Oslo", or "UTC+01:00" if its clock never changes'
 _ZONE_NOTE = re.compile(
-    r"(?<![A-Za-z])(?:(?:UTC|GMT)(?: ?[+-]\d[\d:]*)?|(?:[ECMPA]|AK|A[ECW]|NZ)[SD]T|[CEW]ES?T"
+    r"(?<![A-Za-z])(?:(?i:UTC|GMT)(?: ?[+-]\d[\d:]*)?|(?:[ECMPA]|AK|A[ECW]|NZ)[SD]T|[CEW]ES?T"
     r"|BST|MES?Z|(?i:standard time|winter time|normalzeit|normaltid)"
     r"|(?:Africa|America|Asia|Australia|Europe|Pacific|US)/[\w/]+)(?![A-Za-z])"
 )
@@ -70,10 +70,18 @@ def stated_zone(sheet: MeterSheet, heading: str, terms: MeterTerms) -> tzinfo | 
         if len(names) == 1 and "/" in names[0]:
             with suppress(ValueError):
                 return zone_or_offset(names[0])
-        if names:
+        if names := names or re.findall(r"(?i)(?:time ?zone|zeitzone)\W+\w.{0,40}", text):
             cause = f"it says {names[0]}, which leaves in doubt what clock the readings follow"
             raise MeterFileError(cause, line, ZONE_SETTING)
     return None
+
+
+def without_lone_abbreviation(series: ShownSeries) -> ShownSeries:
+    """`CET` on every row, even in summer, says less than a zone that the contract names."""
+    zone, *others = {cell.zone for cell in series.cells}
+    if others or not zone.isalpha() or zone in ("Z", "UTC"):
+        return series
+    return series._replace(cells=[cell._replace(zone="") for cell in series.cells])
 
 
 def placed(series: ShownSeries, zone: tzinfo) -> list[PlacedCell]:
@@ -130,8 +138,8 @@ def _zoned_s(cell: ShownCell, zone: tzinfo) -> int:
         with suppress(ValueError):
             offset = zone_or_offset(cell.zone) if cell.zone[-1].isdigit() else UTC
             return int(cell.wall.replace(tzinfo=offset).timestamp())
-    cause = f"the time in {zone} is not {cell.zone[:20]} on {cell.wall:%Y-%m-%d}: write an offset"
-    raise MeterFileError(f"{cause} in its place, such as +01:00", cell.line)
+    cause = f"the time in {zone} is not {cell.zone[:20]} on {cell.wall:%Y-%m-%d}"
+    raise MeterFileError(cause, cell.line, ZONE_SETTING)
 
 
 def _placed_day(cells: list[ShownCell], zone: tzinfo, step: timedelta) -> list[PlacedCell]:

@@ -33,25 +33,27 @@ class CountedDays(NamedTuple):
     time_heading: str
 
 
-def interval_columns(sheet: MeterSheet) -> dict[int, int]:
+def interval_columns(sheet: MeterSheet, terms: MeterTerms) -> dict[int, int]:
     """If there is a row for each day: the number of the interval that each column holds."""
     bare = [_UNIT_ADDED.sub("", heading) for heading in sheet.headings]
     stamps = {at: x for at, x in enumerate(map(stamp_of, bare)) if x and not x.day}
     clocks = {at: stamp.since_midnight or timedelta() for at, stamp in stamps.items()}
     if len(set(clocks.values())) >= INTERVALS_A_DAY[0]:
-        return _numbered_clocks(clocks, sheet.header_line)
+        return _numbered_clocks(clocks, terms, sheet.header_line)
     counts = {at: int(x[1]) for at, x in enumerate(map(_COUNTED.fullmatch, bare)) if x}
     if len(set(counts.values())) < INTERVALS_A_DAY[0]:
         return {}
     return {place: count + (0 in counts.values()) for place, count in counts.items()}
 
 
-def _numbered_clocks(clocks: dict[int, timedelta], line: int) -> dict[int, int]:
+def _numbered_clocks(clocks: dict[int, timedelta], terms: MeterTerms, line: int) -> dict[int, int]:
     """Headings that begin at 00:00 are starts, and those that begin one step later are ends."""
     first = next(iter(clocks.values()))
     step = min(later - earlier for earlier, later in pairwise(sorted(set(clocks.values()))))
     if first not in (timedelta(), step) or (not first and DAY in clocks.values()):
         raise MeterFileError("the columns must run from one midnight to the next", line)
+    if terms.stamp == ("start" if first else "end"):
+        raise MeterFileError(f"the columns are no day's {terms.stamp}s, as the contract says", line)
     return {at: (x or DAY) // step if first else x // step + 1 for at, x in clocks.items()}
 
 

@@ -14,6 +14,7 @@ from wattlease.config.meterfile.clock import (
     ShownSeries,
     placed,
     stated_zone,
+    without_lone_abbreviation,
 )
 from wattlease.config.meterfile.readings import (
     IntervalReading,
@@ -91,7 +92,7 @@ def _check_in_step(cells: list[PlacedCell], step_s: int, zone: tzinfo) -> None:
 
 def _understood(sheet: MeterSheet, contract: Contract) -> _UnderstoodFile:
     terms = contract.meter
-    if columns := numbered.interval_columns(sheet):
+    if columns := numbered.interval_columns(sheet, terms):
         sheet, units = _active_rows(sheet, sheet.joined([sheet.date_place, *columns]), terms)
         return _counted(sheet, numbered.days_by_column(sheet, columns, terms), units, contract)
     for line, cells in sheet.rows:
@@ -104,7 +105,9 @@ def _understood(sheet: MeterSheet, contract: Contract) -> _UnderstoodFile:
         days = numbered.days_by_counter(sheet, counter, place, terms)
         return _counted(sheet, days, units, contract)
     series = stamped_series(sheet, place, terms)
-    if all(cell.zone for cell in series.cells) and not terms.time_zone:
+    if terms.time_zone:
+        series = without_lone_abbreviation(series)
+    elif all(cell.zone for cell in series.cells):
         return _UnderstoodFile(series, units, None)
     return _UnderstoodFile(series, units, stated_zone(sheet, series.time_heading, terms))
 
