@@ -30,8 +30,8 @@ from instant to 1.25 times the rating, and each must fit.
 | 0.75 to 1.25 | 0.97 | 1.50 | 0.55, 0.68 |
 | exactly 1, as in 0.3.0 | 0.95 | 1.90 | 0.64, 0.74 |
 
-Only falls are timed, and nothing says that a cap rises as it falls. So I kept the instant case, and with it the expected failure in `tests/known/test_slow_ramp.py`, which asks 0.55 of
-every seed and gets it of 12. Timing rises too would allow the fourth row. Caps that are over by their first reading are not taken to be alike: a step after a random delay looks the same,
+Only falls are timed, and nothing says that a cap rises as it falls. So I kept the instant case, and with it an expected failure, which asked 0.55 of
+every seed and got it of 12. [ramp-pace](ramp-pace.md) goes on from there. Timing rises too would allow the fourth row. Caps that are over by their first reading are not taken to be alike: a step after a random delay looks the same,
 and such steps bunch on a small site.
 
 What each change gains, as `calm`'s recovery on the arrays of `bench/leader.py`, with two seeds:

@@ -18,6 +18,8 @@ class CapSpeed(Struct, frozen=True, array_like=True, gc=False):
     """The site's `cap_settle_s` at the time."""
     gradual: bool = False
     """Most were read part of the way down, on course to take about their rated time or longer."""
+    quick_share: float | None = None
+    """If instead they were all seen to take a small share of their rated time: 0 or a half."""
 
 
 class StopSample(Struct, frozen=True, array_like=True, gc=False):

@@ -5,12 +5,12 @@ from random import Random
 
 import numpy as np
 import pytest
-from msgspec import structs
 
 from tests.control.live import LiveSite
 from tests.control.power.test_ramp import SITE, STEP_S, quiet_book, steepest_w
-from wattlease.control.ramp.claims import Cause, Course, RiseClaims
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease.control.metering.quick_caps import FallReadings, QuickCaps
+from wattlease.control.ramp.claims import TIMED_SHARES, Cause, Course, RiseClaims
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 SECOND = round(1 / STEP_S)
 
@@ -32,6 +32,9 @@ class Recovery:
         if count := self._book.grant(claims, now):
             self._unanswered.append((replace(claims, watts=watts[:, :count]), now + late_s + 0.01))
             self.power_w += count * 2000 * np.clip((self._times - now - late_s) / takes_s, 0, 1)
+
+    def next_round_at(self, now, course):
+        return self._book.best_moment(2000.0 * (np.arange(len(Course)) == course), now, now + 0.2)
 
     @property
     def steepest_w(self):
@@ -60,22 +63,58 @@ def test_no_mix_of_acknowledged_rises_passes_the_limit(seed):
     assert recovery.steepest_w <= 1e6 + 1
 
 
-@pytest.mark.parametrize("true_s", [2.0, 0.01])
-def test_caps_count_as_alike_only_if_they_were_seen_to_fall_gradually(true_s):
-    live = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
-    physics = live.cluster.plant.physics
-    physics._ratings = structs.replace(physics._ratings, cap_settle_s=true_s)
+@pytest.mark.parametrize("course", [Course.STEP, *TIMED_SHARES])
+def test_rounds_that_come_when_there_is_room_keep_up_four_fifths_of_the_limit(course):
+    recovery, now = Recovery(), 4.0
+    while now < 34:
+        recovery.ask(now, 2000, course, 0.005, 2 * TIMED_SHARES.get(course, 0) or STEP_S)
+        now = recovery.next_round_at(now, course)
+    assert recovery.steepest_w <= 0.95e6 + 1
+    assert recovery.power_w[-1] > (0.8 if course == Course.STEP else 0.88) * 30e6
+
+
+@pytest.mark.parametrize("caps", TIMED_SHARES)
+@pytest.mark.parametrize("seed", range(20))
+def test_resumes_and_caps_that_alternate_and_are_often_late_use_most_of_the_limit(caps, seed):
+    rng, recovery, now = Random(seed), Recovery(), 0.0
+    while now < 30:
+        course, takes_s = rng.choice(((Course.STEP, 0.2), (caps, 2 * TIMED_SHARES[caps] or STEP_S)))
+        recovery.ask(now, 2000, course, rng.choice((0, SITE.timing.raise_s)), takes_s)
+        now = recovery.next_round_at(now, course)
+    assert recovery.steepest_w <= 1e6
+    assert recovery.power_w[-1] > 0.55 * 28e6
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_caps_that_jump_after_a_random_delay_do_not_count_as_alike(seed):
+    rng, quick, ones = np.random.default_rng(seed), QuickCaps({}), np.ones(64)
+    elapsed = rng.uniform(0.05, 0.55, 64)
+    draw_w = np.where(rng.uniform(0, 0.6, 64) < elapsed, 4650.0, 6100.0)
+    readings = FallReadings(elapsed, draw_w, 6100 * ones, 6450 * ones, 4650 * ones)
+    quick.note(np.zeros(64, int), readings)
+    assert quick.findings == {0: None}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("true_s", "share"), [(2.0, 1.0), (1.0, 0.5), (0.01, 0.0)])
+def test_a_new_leader_knows_the_speed_at_which_caps_were_seen_to_fall(true_s, share):
+    jobs = (JobGroup("work", 20, pausable=False),)
+    live = LiveSite(jobs=jobs, physics=PhysicsSettings(true_cap_settle_s=true_s))
+    assert live.snapshot().inventory.timed_share.tolist() == [share]
     live.wait(20)
     live.take_offer("e", 10, hold_s=2)
     live.wait(9)
     live.cluster.leader().kill()
     live.wait(20)
-    assert live.snapshot().inventory.timed_alike.tolist() == [true_s > 1]
+    assert live.snapshot().inventory.timed_share.tolist() == [share]
 
 
-def test_a_capped_site_comes_back_at_four_fifths_of_the_limit():
+@pytest.mark.slow
+@pytest.mark.parametrize("true_s", [2.0, 1.0])
+def test_a_capped_site_comes_back_at_four_fifths_of_the_limit(true_s):
     jobs, limit_w = (JobGroup("work", 150, pausable=False, checkpoint_every_s=1e6),), 30_000
-    live = LiveSite(150, jobs=jobs, layout={"ramp_mw_per_s": limit_w / 1e6})
+    physics = PhysicsSettings(true_cap_settle_s=true_s)
+    live = LiveSite(150, jobs=jobs, physics=physics, layout={"ramp_mw_per_s": limit_w / 1e6})
     end_s = live.seconds(live.take_offer("e", 10, hold_s=2).end)
     live.wait(30)
     t_s, power_w = np.array([(x.t_s, x.site_w) for x in live.cluster.samples if x.t_s > end_s]).T

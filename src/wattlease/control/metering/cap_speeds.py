@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.frozen import alias
+from wattlease.control.metering.quick_caps import EARLY, FallReadings, QuickCaps
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CapsTimed
@@ -47,8 +48,8 @@ class CapSpeeds:
         """It was answering, and its job running, at the last look. A resume is no fall."""
         self._due = np.zeros(inventory.count, bool)
         """Its cap was lowered from a known point, and that fall has not been sampled."""
-        self._noted = np.zeros(inventory.count, bool)
-        """The course of that fall has been noted."""
+        self._noted, self._noted_early = np.zeros((2, inventory.count), bool)
+        """A reading has been noted from the middle of that fall, and one from its beginning."""
         self._falls = np.zeros((3, inventory.count))
         """When it began, from where, and to where."""
         self._free_w = np.zeros(inventory.count, np.float32)
@@ -61,6 +62,7 @@ class CapSpeeds:
         )
         """By type: whether each fall that was read in its middle was gradual."""
         logged = self._logged()
+        self._quick = QuickCaps({kind: speed.quick_share for kind, speed in logged.items()})
         self.rated_inventory = inventory
         """A copy of the inventory with the findings. Each new one makes another copy."""
         self._rated_on: object = None
@@ -80,10 +82,12 @@ class CapSpeeds:
         return bool(self._untimed_in_view[np.isin(self._inventory.type, [*self._settle_s])].any())
 
     def in_doubt(self) -> Mask:
-        """By type: it has no finding, or a slow one that a few ignored caps could explain."""
+        """By type: it has no finding, or too few samples to be sure that it is slow, or quick."""
         in_doubt = np.full(len(self._names), self._loggable)
         for kind, seen_s in self._settle_s.items():
-            in_doubt[kind] &= self._is_slow(seen_s) and len(self._samples_s[kind]) < LEAST_SAMPLES
+            maybe_slow = self._is_slow(seen_s) and len(self._samples_s[kind]) < LEAST_SAMPLES
+            maybe_quick = self._quick.is_unsure(kind) and not self._speed(kind).gradual
+            in_doubt[kind] &= maybe_slow or maybe_quick
         return in_doubt
 
     def is_as_rated(self, kind: int) -> bool:
@@ -135,7 +139,9 @@ class CapSpeeds:
         self._due[at] = telling & ~ripe
         left = (draw_w - cap_w) / np.maximum(from_w - cap_w, 1)
         moved = telling & (draw_w < was_w * (1 - MOVED))
-        self._note_courses(at[moved], elapsed_s[moved] / max(self._rated_s, 1e-3), left[moved])
+        elapsed = elapsed_s / max(self._rated_s, 1e-3)
+        self._note_courses(at[moved], elapsed[moved], left[moved])
+        self._note_early(at, telling, FallReadings(elapsed, draw_w, was_w, from_w, cap_w))
         left, elapsed_s = left[ripe], elapsed_s[ripe]
         # One that is over already took at least until the reading before, as when a cap is late.
         at_least_s = np.maximum(elapsed_s - site.timing.renew_s, 0)
@@ -149,6 +155,13 @@ class CapSpeeds:
         kinds = self._inventory.type[servers]
         for kind in np.unique(kinds[new]).tolist():
             self._courses[kind].extend(gradual[new & (kinds == kind)].tolist())
+
+    def _note_early(self, servers: Ints, telling: Mask, readings: FallReadings) -> None:
+        early = (EARLY[0] < readings.elapsed) & (readings.elapsed < EARLY[1])
+        if (new := telling & early & ~self._noted_early[servers]).any():
+            self._noted_early[servers[new]] = True
+            kinds = self._inventory.type[servers[new]]
+            self._quick.note(kinds, FallReadings(*(each[new] for each in readings)))
 
     def _follow(self, snapshot: SiteSnapshot, probed: Mask) -> None:
         """A fall is timed from its first order, through any trims.
@@ -167,7 +180,7 @@ class CapSpeeds:
         # A raise that a server reports just as its probe begins is no answer to the probe.
         self._due[new] &= cap_w[new] < changes.from_w[new]
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive & snapshot.running
-        self._noted[new] = False
+        self._noted[new] = self._noted_early[new] = False
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
         np.copyto(self._free_w, server_table.readings["draw_w"], where=~probed)
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
@@ -206,17 +219,16 @@ class CapSpeeds:
         }
 
     def _log(self) -> None:
-        speeds = {
-            kind: CapSpeed(seen_s, self._rated_s, self._is_gradual(kind))
-            for kind, seen_s in self._settle_s.items()
-        }
+        speeds = {kind: self._speed(kind) for kind in self._settle_s}
         if self._loggable and speeds != self._logged():
             by_name = {self._names[kind]: speed for kind, speed in speeds.items()}
             self._decisions.decide(self, CapsTimed(by_name))
 
-    def _is_gradual(self, kind: int) -> bool:
+    def _speed(self, kind: int) -> CapSpeed:
         courses = self._courses[kind]
-        return bool(courses) and sum(courses) >= (1 - QUICKER) * len(courses)
+        gradual = bool(courses) and sum(courses) >= (1 - QUICKER) * len(courses)
+        quick_share = None if gradual else self._quick.findings.get(kind)
+        return CapSpeed(self._settle_s[kind], self._rated_s, gradual, quick_share)
 
     def _rate(self) -> None:
         seen_s = max(self._settle_s.values(), default=0.0)
@@ -229,8 +241,10 @@ class CapSpeeds:
         untimed = np.full(len(self._names), self._loggable)
         untimed[list(self._logged())] = False
         inventory.untimed = untimed[inventory.type]
-        alike = np.zeros(len(self._names), bool)
+        inventory.timed_share = shares = np.full(len(self._names), np.nan)
+        as_rated = not self._is_slow(seen_s)
         for kind, speed in self._logged().items():
-            as_slow = not self._is_slow(seen_s) or speed.settle_s > ALIKE * seen_s
-            alike[kind] = speed.gradual and as_slow
-        inventory.timed_alike = alike
+            if speed.gradual and (as_rated or speed.settle_s > ALIKE * seen_s):
+                shares[kind] = 1.0
+            elif speed.quick_share is not None and (as_rated or not speed.quick_share):
+                shares[kind] = speed.quick_share

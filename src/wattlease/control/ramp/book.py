@@ -47,6 +47,10 @@ NEARLY_CLEAR = 0.1
 """With no more of the room booked, a gang that does not fit is split: waiting would not help."""
 ASKS_AGAIN_S = 2.0
 """A claim that was refused keeps its place for this long, within which its owner asks again."""
+WORTH_A_ROUND = 0.1
+"""Of the room. No round is brought forward for less."""
+MOST_ROOM = 0.7
+"""Of what a later round could grant. The rest is not lost, but goes in the round after."""
 _IS_USUAL = (np.arange(CASES) == USUAL)[:, None]
 
 
@@ -90,6 +94,12 @@ class _Page:
             return bool((landing_w(sums_w[:, last], shares) + lost_w[:, last, None] > free_w).any())
 
         return bisect_left(range(len(claims)), True, key=too_much)
+
+    def most_w(self, mix: Floats, rooms_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> float:
+        """The largest rise that fits between these times. `mix` has its share of each course."""
+        lands = landing_w(mix, self.forecast.shares(earliest, latest))
+        free_w = rooms_w - widened(self.forecast.booked_w, lands.shape[1])[:, : lands.shape[1]]
+        return float((free_w[lands > 0] / lands[lands > 0]).min())
 
 
 class RampBook:
@@ -181,6 +191,23 @@ class RampBook:
             float((rooms_w[:, 0] - page.forecast.ahead_w(now).max(axis=1, initial=0)).min())
             for page, rooms_w in zip(self._pages, self._rooms_w, strict=True)
         )
+
+    def best_moment(self, refused_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> LeaseTime:
+        """When to ask again for a rise that was refused, which has these watts in each course.
+
+        That is `latest`, unless most of the room that there will be by then is there earlier.
+        Quick rises leave the window all at once, and the next should not wait long after that.
+        """
+        page, rooms_w = self._second, self._rooms_w[0] - self.standing.overdue_w
+
+        def most_w(at: LeaseTime) -> float:
+            return page.most_w(refused_w / refused_w.sum(), rooms_w, at, at + self._late_s)
+
+        enough_w = MOST_ROOM * most_w(latest)
+        if enough_w < max(WORTH_A_ROUND * self.room_w, refused_w.sum(), most_w(earliest)):
+            return latest
+        moments: list[LeaseTime] = [*page.forecast.moments(earliest, latest).tolist(), latest]
+        return min(moments[bisect_left(moments, enough_w, key=most_w)], latest)
 
     def is_clear(self, now: LeaseTime) -> bool:
         """Whether every ordered rise has landed, and lies a whole second back."""

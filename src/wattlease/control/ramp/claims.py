@@ -49,6 +49,13 @@ class Course(IntEnum):
     """At the same speed as every other cap of this course, since they were timed alike."""
     UNORDERED_STEP = 3
     """Like `STEP`, but someone else picks its moment, so its latest is as usual as its earliest."""
+    BRISK_CAP = 4
+    INSTANT_CAP = 5
+    """Like `TIMED_CAP`, but they were timed at about half of their rating, or at next to none."""
+
+
+TIMED_SHARES = {Course.TIMED_CAP: 1.0, Course.BRISK_CAP: 0.5, Course.INSTANT_CAP: 0.0}
+"""The share of their rated time that caps of each timed course usually take."""
 
 
 class Swings(NamedTuple):

@@ -38,6 +38,8 @@ LONG_QUEUE = 500
 """Of servers."""
 SLIVER = 0.2
 """Of the book's room. What is left unused for a round or two is still there for the next."""
+BACKLOG_S = 3.0
+"""Early rounds win about a tenth, which is not worth their cost on a rise shorter than this."""
 
 
 class GrantedRises(NamedTuple):
@@ -57,6 +59,7 @@ class RampDesk:
         """`stray_step_w` is the largest step that earlier leaders saw stray load take."""
         self.book = book
         self._raise_s = inventory.site.timing.raise_s
+        self._backlog_w = BACKLOG_S * ramp_limit.largest_step_w(inventory.site)
         self._headroom = RoomUnderLimits(inventory)
         self.strays = StraySwings(inventory, stray_step_w, book.since)
         self._saves = SaveClaims(book, inventory.count)
@@ -65,6 +68,8 @@ class RampDesk:
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
+        self._refused_w: Floats = np.zeros(0)
+        """By course: the first raise that the book had no room for in this round, if any."""
         self._ratings = inventory.ratings
         self._capped_for_save = np.zeros(inventory.count, bool)
         """Its cap is down only for a save, which is no sign that the site is held back."""
@@ -90,6 +95,7 @@ class RampDesk:
         capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
         self._note_wanted(snapshot, raises, capped)
         self.book.withdraw(Cause.RAISE)
+        self._refused_w = np.zeros(0)
         busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
         if busy or not self._is_worth_a_round(raises, snapshot, ripple, wanted):
             granted = raises[:0]
@@ -102,6 +108,14 @@ class RampDesk:
         if not self._capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
         return GrantedRises(granted, shifts, capped, ceiling_w[capped])
+
+    def next_round_at(self, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
+        """The next round comes before it is due, if the raises that wait will have room earlier."""
+        if due_at <= earliest or not self._refused_w.any():
+            return due_at
+        if self.waiting_w.sum() < self._backlog_w:
+            return due_at
+        return self.book.best_moment(self._refused_w, earliest, due_at)
 
     def claim(
         self,
@@ -232,7 +246,9 @@ class RampDesk:
         alone = alone and (priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot))
         claims = as_claims(releases, snapshot, priority, swings, ripple)
         raises = raises[: book.grant(claims, now, alone)]
-        if count := len(raises.servers):
+        count = len(raises.servers)
+        self._refused_w = claims.watts[:, count : count + 1].sum(axis=1).clip(0)
+        if count:
             self._unanswered.append(
                 (replace(claims, watts=claims.watts[:, :count]), raises.servers)
             )

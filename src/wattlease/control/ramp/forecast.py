@@ -4,9 +4,9 @@ A resume rises at once and a raised cap over seconds, so a plain token bucket wo
 one batch land on the head of the next. A forecast keeps the sum for every window instead.
 
 It does so for several cases, one in each row. In the first, the usual case, each rise begins when
-it is ordered and timed caps take their rated time. In each of the others, every rise may begin as
-late as its claim allows, and timed caps share one other speed. An even stream of orders makes an
-even rise at any shared speed, which is why timed caps can come back at nearly the whole limit.
+it is ordered and timed caps take as long as they were seen to. In each of the others, every rise
+may begin as late as its claim allows, and timed caps share one other speed. An even stream of
+orders makes an even rise at any shared speed, so timed caps can use nearly the whole limit.
 """
 
 from functools import lru_cache
@@ -17,17 +17,17 @@ import numpy as np
 
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import freeze
-from wattlease.control.ramp.claims import Course
+from wattlease.control.ramp.claims import TIMED_SHARES, Course
 from wattlease.model.timing import LeaseTime
 
 SLOTS = 40
 """A window's span is cut into this many slots, and one window ends in each."""
 USUAL = 0
 """The row of the usual case."""
-TIMED_SPEEDS = 1.0, 0.0, 0.25, 0.5, 0.75, 1.0, 1.25
-"""By row: the time that timed caps take, as a share of their rating. It is their falls that were
-timed, so their rises may be instant. A cap that is slower than the last of these is rated anew."""
-CASES = len(TIMED_SPEEDS)
+TIMED_SPEEDS = 0.0, 0.25, 0.5, 0.75, 1.0, 1.25
+"""For each other row: the time that timed caps take, as a share of their rating. It is their falls
+that were timed, so their rises may differ. A cap that is slower than all these is rated anew."""
+CASES = 1 + len(TIMED_SPEEDS)
 
 
 class Settling(NamedTuple):
@@ -79,6 +79,11 @@ class Forecast:
         booked_w = widened(self.booked_w, spent_w.shape[1])[:, : spent_w.shape[1]]
         self.add(np.maximum(spent_w - booked_w, 0))
 
+    def moments(self, after: LeaseTime, until: LeaseTime) -> Floats:
+        """A time at the very beginning of each slot that begins between these two."""
+        slots = np.arange(self._slots_until(after), self._slots_until(until)) + 1
+        return (self._slot + slots + 0.01) * self._slot_s
+
     def rounded(self, times: Floats) -> Floats:
         """For each time, one in the middle of its slot. The forecast tells no finer ones apart."""
         return (np.floor(times / self._slot_s) + 0.5) * self._slot_s
@@ -102,14 +107,15 @@ def landing_w(by_course_w: Floats, shares: Floats) -> Floats:
 @lru_cache(maxsize=256)
 def _shares(late: int, step: int, cap: int) -> Floats:
     """`Forecast.shares` for a rise that begins within `late` slots from now. All are in slots."""
-    timed = np.ceil(np.array(TIMED_SPEEDS) * cap)[:, None]
-    ends = np.arange(late + max(step, int(timed.max())) + SLOTS + 1)
+    ends = np.arange(late + max(step, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
     # How long before each window opens the rise began, if it began as late as it may.
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
     shares[Course.STEP] = 1 - np.clip(begun / max(step, 1), 0, 1)
     shares[Course.UNORDERED_STEP] = shares[Course.STEP].max(axis=0)
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
-    inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
-    shares[Course.TIMED_CAP] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)
+    for course, usual in TIMED_SHARES.items():
+        timed = np.ceil(np.array((usual, *TIMED_SPEEDS)) * cap)[:, None]
+        inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
+        shares[course] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)
     return freeze(shares)

@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Mask
+from wattlease.control.arrays import Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
-from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims
+from wattlease.control.ramp.claims import TIMED_SHARES, Cause, Course, Priority, RiseClaims
 from wattlease.control.ramp.releases import Releases, allowed_ripple_w, first_of_run
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.ramp.swings import HeldSwings
@@ -57,10 +57,9 @@ def as_claims(
         releases = releases.only(_within_reach(releases.raises, snapshot))
     raises = releases.raises
     at, inventory = raises.servers, snapshot.inventory
-    timed = inventory.timed_alike[inventory.type[at]]
     watts = np.zeros((len(Course), len(at)))
     watts[Course.STEP] = raises.quick_w
-    watts[Course.CAP], watts[Course.TIMED_CAP] = raises.slow_w * ~timed, raises.slow_w * timed
+    watts[cap_courses(at, snapshot), np.arange(len(at))] = raises.slow_w
     return RiseClaims(
         Cause.RAISE,
         watts,
@@ -71,6 +70,15 @@ def as_claims(
         swings.after_each(raises),
         releases.growth_w(ripple.known_w),
     )
+
+
+def cap_courses(servers: Ints, snapshot: SiteSnapshot) -> Ints:
+    """For each of these servers: the `Course` of a raise of its cap."""
+    inventory = snapshot.inventory
+    by_type = np.full(len(inventory.timed_share), Course.CAP)
+    for course, share in TIMED_SHARES.items():
+        by_type[inventory.timed_share == share] = course
+    return by_type[inventory.type[servers]]
 
 
 def _within_reach(raises: Raises, snapshot: SiteSnapshot) -> Mask:

@@ -22,8 +22,8 @@ class Inventory:
         """The site's, but that caps count as slow as they have been seen to be."""
         self.untimed = np.zeros(self.count, bool)
         """The log does not say how long its type's caps take."""
-        self.timed_alike = np.zeros(len(site.server_types), bool)
-        """By type: the log says that even its quicker caps take about as long as `ratings` say."""
+        self.timed_share = np.full(len(site.server_types), np.nan)
+        """By type: the share of `ratings`' time that its caps take, if they were timed alike."""
         self.scopes = Scopes(site)
         self.hall_index, self.hall = self.scopes.hall_index, self.scopes.hall
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}

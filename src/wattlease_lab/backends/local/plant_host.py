@@ -54,7 +54,7 @@ class PlantHost:
         self.board_path = shared_memory("board")[1]
         self._zero = clock.now()
         self._plant = self._make_plant(genesis, build)
-        self._parent, self._watch = parent, LeaseMonitor(genesis.hardware().site)
+        self._parent, self._watch = parent, LeaseMonitor(genesis.promised_site())
         self._conditions = orders.Conditions([], set(), set(), [])
         self._recent: deque[MeterSample] = deque(maxlen=round(_LONGEST_LEAD_S / STEP_S))
         self._recorder: _Recorder | None = None
