@@ -57,4 +57,23 @@ I tried this on a simulated copy with a sixteenth of the servers, seed 1, one ru
 
 So busy cores set it off, and the fixed wait is the cause. The copy comes back more slowly than the whole site did, so it says nothing about the aim of 105%.
 A longer wait has a price: the leader's orders are the last defence against faults beyond the budget, and after 0.75 s they no longer land within a deadline of 1 s.
-That has to be weighed on real processes, so the wait is unchanged for now.
+The next section has the way out.
+
+## Taking over the ladder's orders
+
+| option | result |
+| --- | --- |
+| Wait up to 0.75 s while answers are still coming (branch `wait-for-answers`) | It only moves the edge: answers at 0.8 s shed twice again. The firing is also logged later, and the governor does nothing meanwhile |
+| Each relay lists the servers that it has lowered | Exact, but a relay that is slow with answers is as slow with its list. Reasoned, not built |
+| **A relay names its arming and rung, and the leader gives the same orders** | Any one relay speaks for the site. The leader keeps its last eight ladders |
+
+The governor already counts on an order until its answer is 0.54 s overdue. The fault was that the ladder's orders were not among those that it knew, so no new wait was needed.
+Nor is the defence against faults beyond the budget any later. Before, the governor's first orders went to the same cheapest servers, cut off or not, and it also learned 0.54 s after that.
+
+| 40 simulated servers, sliced: the deepest drop in kW, one run each | prompt answers | the last after 0.6 s | after 0.8 s |
+| --- | --- | --- | --- |
+| before | 115 | 149 | 151 |
+| the leader takes the orders over | 115 | 112 | 126 |
+| and wants no raise of a server that has yet to answer its pause | 115 | 106 | 104 |
+
+The middle row surprised me. The plan wanted some of those servers to run, took them to be at rest because no change had been reported, and capped others to make room for raises that could not work.

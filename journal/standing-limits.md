@@ -69,3 +69,35 @@ and by arithmetic gives about 6%. It was not built: it slows the most valuable j
 The question is asked each second and looks 30 s further than the agenda does, so the limit is eased before any alarm. Parking and a reserve's baseline needed no rule of their own.
 
 **What I first missed.** After 30 minutes the baseline sinks to the limit, and the far reserve then showed as at risk. During such a limit, and for 5 minutes after it, booked reserves therefore count on the table of loads if that is higher. Offers still go by the baseline.
+
+## A reserve under a standing limit
+
+**Problem.** On 12 real servers, a reserve that was called while a limit stood at its floor read `unknown`, and paused every job. No draw of the simulator had both.
+A simulated copy was worse: it gave 91% of what was sold, and the verdict blamed too little load.
+
+I first suspected the doubt in the baseline, which was two thirds of the reserve in the real run. But the site was at 39 kW under a limit of 48.8 kW. The peaks of its slices must fit under the limit,
+so the mean lies lower by their ripple, and admission had allowed only for the largest job and the swings. Events had the same gap.
+
+| the ripple that admission counts | on 12 servers | against |
+| --- | --- | --- |
+| that of all jobs together, which floors already have | 3 kW | The governor's part of the jobs made 8 kW |
+| that of the worst possible part | about 8 kW | It grows with the site: by arithmetic 26 kW on 40 servers, where 5 to 8 were seen |
+| **that of a random part, by its variance, and at most what the ramp allows** | about 8 kW | A chosen part can be worse, which the room for the largest job has to take |
+
+The lowest floor beside that reserve rose from 48.8 to 55.7 kW, and the firing is kept. On the reference site the limit's 3% is more than any ripple that the ramp allows, so nothing changes there.
+On the real servers one firing is now `kept`. A second, with the leader killed, is still `unknown`: after a resume the upper bound was 3 kW over the truth for two seconds.
+`simulate --mandatory-limits` now draws reserves under limits.
+
+## Late limits
+
+A leader that was starved for 1.5 s marked limits as up to 0.54 s late, because each was promised as if it were at the floor. Now a delayed limit is held against the floor for the time that it has left,
+which costs one bound and only then. Keeping more than a failover out of every deadline would have raised every floor, for a fault with no upper end.
+
+## A dead adapter
+
+| option | against |
+| --- | --- |
+| Alert when no limit has come for a while | A grid may send none for months |
+| Each adapter serves metrics of its own | Silent unless the operator adds a scrape target, and status and the page would not know |
+| The leader remembers who has polled it | A failover forgets a dead adapter |
+| **Adapters check in, and the first check-in is logged** | A retired adapter has to be forgotten by a command |
