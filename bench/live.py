@@ -20,8 +20,9 @@ RAMP_FACTOR = 100
 PATIENCE_S = 60
 
 
-def open_site(name, seed, out, like="calm"):
+def open_site(name, seed, out, like="calm", scale=1):
     scenario = shared.scenario_named(like, name=name, seed=seed, events=(), faults=())
+    scenario = shared.scaled(scenario, scale)
     site = replace(scenario.site, ramp_mw_per_s=scenario.site.ramp_mw_per_s * RAMP_FACTOR)
     return Sandbox(replace(scenario, site=site), shared.folder_of(scenario, out))
 

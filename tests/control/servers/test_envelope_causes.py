@@ -74,7 +74,7 @@ def test_a_new_leaders_cap_falls_from_where_the_last_leaders_had_got_to():
     draw_w = live.leader.server_table.readings["draw_w"]
     for cap_w in (GPU.min_cap_w + 2, GPU.min_cap_w):
         standing = copy_with(snapshot.envelope.standing, cap_w=np.full(4, cap_w, np.float32))
-        changes.note(standing, snapshot.draws, standing.cap_w, draw_w)
+        changes.note(standing, snapshot.draws, standing.cap_w, draw_w, np.full_like(draw_w, -1))
     assert changes.was_w.min() > 0.97 * WORK.busy_w
 
 

@@ -66,6 +66,8 @@ class Changes:
         self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
+        self.found_slicing = np.zeros(count, bool)
+        """It was first seen in a slice that its cap already held down, and has not changed since."""
         self.frozen: Mask = np.zeros(count, bool)
         """Its meter has long repeated a value that is under what its job should draw."""
         self.unmoved: Mask = np.zeros(count, bool)
@@ -90,7 +92,9 @@ class Changes:
         self._last_w = np.maximum(self._last_w, rise_cap_w)
         self._rise_cap_w = rise_cap_w
 
-    def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
+    def note(
+        self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats, stopped_s: Floats
+    ) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
@@ -104,6 +108,8 @@ class Changes:
         at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
+            self.found_slicing[at] = False
+            self._date_slices(standing, draws, at[self._cap_w[at] == 0], draw_w, stopped_s)
             # What a cap did before a stop says nothing of it now: the server may have booted.
             self.proved_cap_w[at] = np.where(
                 running[at] & ~ran[at],
@@ -362,6 +368,20 @@ class Changes:
         self._note_ended(standing, at, level_w)
         self.error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
+
+    def _date_slices(
+        self, standing: Standing, draws: Draws, first_seen: Ints, draw_w: Floats, stopped_s: Floats
+    ) -> None:
+        """A reading from inside a slice is far over the server's level, and yet shows no change.
+
+        A new leader gets such a reading from a third of the sliced servers. It shows a new order
+        only if it is over the cap, was taken before the pause, or follows a stop that is not over.
+        """
+        at = first_seen[(draws.sliced & ~standing.running)[first_seen]]
+        at = at[(draw_w[at] <= FAR_ABOVE * standing.cap_w[at]) & (stopped_s[at] >= 0)]
+        self.found_slicing[at] = True
+        at = at[stopped_s[at] > self._ratings.pause_settle_s + draws.stop.lag_s[at]]
+        self.at[at] = self._capped_at[at] = LONG_AGO
 
     def _level_before_w(
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats

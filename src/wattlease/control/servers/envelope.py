@@ -57,7 +57,7 @@ class Envelope:
     def newly_sliced(self) -> Mask:
         """Until its cap has settled, a slice need not have the shape or the partners planned."""
         young = self.changes.at > self.standing.now - self.inventory.ratings.cap_settle_s
-        return self.draws.sliced & ~self.standing.running & young
+        return self.draws.sliced & ~self.standing.running & young & ~self.changes.found_slicing
 
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:

@@ -128,7 +128,7 @@ class Estimator:
         models = self._models(standing, measured)
         measured = self._smoothed.with_found(measured) & standing.current
         level_w = models.most.level_w(standing.cap_w, standing.running)
-        changes.note(standing, models.most, level_w, readings["draw_w"])
+        changes.note(standing, models.most, level_w, readings["draw_w"], readings["stopped_s"])
         changes.date_freezes(standing, models.most, readings["stopped_s"])
         changes.date_orders(self._known.changes.at, self._server_table.obeyed_at, models.most)
         envelope = self._envelope(standing, models, level_w)
