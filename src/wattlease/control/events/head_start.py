@@ -16,6 +16,7 @@ from wattlease.control.events.answers import Events
 from wattlease.control.limits import quick_s
 from wattlease.control.plan.launches import half_launched
 from wattlease.control.power.admission import OFFER_SLACK
+from wattlease.control.power.answer_pace import beyond_reach
 from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.ladder import RUNGS, Ladder
 from wattlease.control.servers.allocations import Allocations
@@ -61,6 +62,9 @@ class HeadStart:
         event, limit = self.events.judge(_ANY_DROP, "", view)
         if event.target_w is None or event.fallen_w or event.stacked_w or view.gate_open:
             return
+        pace = self.events.agendas.answers_per_s()
+        if beyond_reach(view, limit.scope, limit.due - view.now, pace).any():
+            return  # A ladder goes by what jobs are worth, however many orders that takes.
         # Offers wander from view to view, by less than the slack that each keeps back.
         floor_w = (
             event.baseline_w * (1 - OFFER_SLACK) - self.events.offer(event, limit, view).drop_w

@@ -26,8 +26,13 @@ RENEW_S = 300.0
 """A figure that is older is measured again, for a booking or while a reserve is near."""
 OLDEST_S = 600.0
 """Offers that follow each other closely put that off, until it is this old."""
+FIRST_RENEW_S = 10.0
+"""For offers, a figure is first renewed this long into a term, and then ever less often: one that
+was measured while the site came up should not stand for long."""
 PROBES = 3
 """A first probe that is slower than assumed may be a hiccup, so the median of so many counts."""
+REST_S = 1.5
+"""Between probes that nobody waits for, so that slow relays catch up with renewals."""
 SENSOR_S = 0.04
 """Two refreshes of a frequency meter."""
 LOST_RELAY_FACTOR = 2.0
@@ -51,7 +56,29 @@ class ReachProbe:
         """While a probe is under way."""
         self._unanswered, self._taken_s = np.zeros(0, np.intp), np.zeros(0)
         self._reaches_s: list[float] = []
-        self._used_at = LONG_AGO
+        self._used_at = self._rested_at = LONG_AGO
+        self._is_outdated = False
+
+    @property
+    def answers_per_s(self) -> float:
+        """Answers come at an even pace, so the last takes twice the mean time."""
+        if (reach := self.ledger.state.reach) is None:
+            return np.inf
+        mean_s = max((reach.reach_s - SENSOR_S) / LOST_RELAY_FACTOR, 1e-3)
+        return len(self.server_table.cap_w) / (2 * mean_s)
+
+    def renew_for_offers(self, offered: bool, now: LeaseTime) -> None:
+        """A large site's offers rest on the figure too, and cannot wait for a measurement.
+
+        A probe would delay the event that takes what was just `offered`, so it waits a while.
+        """
+        if offered and self._age_s(now) < OLDEST_S:
+            self._rested_at = max(self._rested_at, now + SENSOR_S)
+        led_s = now - self.server_table.since
+        at_rest = not (self.commitments.any_begun(now) or self.commitments.standby.claims)
+        if at_rest and led_s > FIRST_RENEW_S and not self._was_just_used(now):
+            measuring = self._ordered_at is not None or self in self.decisions
+            self._is_outdated = not measuring and self._age_s(now) > min(led_s / 2, RENEW_S)
 
     def once_known(self, answer: Callable[[LeaseTime], None], reply: Reply, now: LeaseTime) -> None:
         """Answer a request now, or after a measurement. An offer is taken on its own figure."""
@@ -68,7 +95,7 @@ class ReachProbe:
 
     def is_due(self, now: LeaseTime) -> bool:
         """A probe that nobody waits for does not compete with orders that keep a limit."""
-        if self._waiting or self._ordered_at is not None or self._reaches_s:
+        if self._waiting or self._ordered_at is not None or self._reaches_s or self._is_outdated:
             return True
         near = any(claim.is_near(now) for claim in self.commitments.standby.claims)
         if not near or self._age_s(now) < RENEW_S or self._was_just_used(now):
@@ -78,9 +105,11 @@ class ReachProbe:
     def tick(self, view: SiteSnapshot, now: LeaseTime) -> None:
         if self._ordered_at is not None:
             self._collect(self._ordered_at, now)
-        elif self._age_s(now) < RENEW_S and not self._reaches_s:
+        elif self._age_s(now) < RENEW_S and not (self._reaches_s or self._is_outdated):
             self._answer_waiting(now)
-        elif self not in self.decisions:
+        elif self.commitments.any_begun(now) and not self._waiting:
+            self._reaches_s, self._is_outdated = [], False  # A limit's orders need the relays.
+        elif self not in self.decisions and (self._waiting or now >= self._rested_at):
             self._begin(view, now)
 
     def _age_s(self, now: LeaseTime) -> float:
@@ -100,7 +129,7 @@ class ReachProbe:
         table = self.server_table
         servers = np.flatnonzero(view.responsive & (table.rise_cap_w == 0))
         self._unanswered = servers = servers[table.acknowledged(servers)]
-        self._ordered_at, self._taken_s = now, np.zeros(0)
+        self._ordered_at, self._taken_s, self._is_outdated = now, np.zeros(0), False
         table.order(servers, table.cap_w[servers], table.run[servers], now)
 
     def _collect(self, ordered_at: LeaseTime, now: LeaseTime) -> None:
@@ -116,7 +145,7 @@ class ReachProbe:
             return
         mean_s = float(every_s.mean()) if len(every_s) else PATIENCE_S
         self._reaches_s.append(SENSOR_S + LOST_RELAY_FACTOR * mean_s)
-        self._ordered_at = None
+        self._ordered_at, self._rested_at = None, now + REST_S
         if self._reaches_s[0] <= TRIGGER_REACH_S or len(self._reaches_s) >= PROBES:
             self.decisions.decide(self, ReachMeasured(median(self._reaches_s)))
             self._reaches_s = []

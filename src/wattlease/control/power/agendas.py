@@ -1,5 +1,6 @@
 """Making the agenda from all that has been promised or let in, whether logged yet or not."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -29,6 +30,7 @@ class AgendaSource:
     copy_manager: CopyManager
     governor: Governor
     ramp: RampDesk
+    answers_per_s: Callable[[], float]
     _floor_cache: tuple[int, FloorCache] | None = None
     _agenda: tuple[int, Agenda] | None = None
 
@@ -78,7 +80,7 @@ class AgendaSource:
         stores_up = sum(self.copy_manager.up(snapshot.now).values())
         gb_per_s = sure_gb_per_s(snapshot.inventory.site, stores_up)
         room_gb = self.copy_manager.room_gb(snapshot.now)
-        return Rates(gb_per_s, self.ramp.sure_w_per_s(snapshot), room_gb)
+        return Rates(gb_per_s, self.ramp.sure_w_per_s(snapshot), room_gb, self.answers_per_s())
 
 
 def sure_gb_per_s(site: Site, stores_up: int) -> float:

@@ -58,6 +58,10 @@ class Arrivals:
     def offered(self, now: LeaseTime) -> None:
         self._offered_at = now
 
+    def has_offered(self, now: LeaseTime) -> bool:
+        """Whether some offer still stands."""
+        return now < self._offered_at + OFFER_LIFE_S
+
     def announce(self, starts: dict[int, Arrival], now: LeaseTime) -> set[int]:
         """Of these jobs, those that can start without undoing an offer that has just been made."""
         since = self._announced_at = {job: self._announced_at.get(job, now) for job in starts}

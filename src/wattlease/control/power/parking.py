@@ -34,6 +34,8 @@ class Rates(NamedTuple):
     ramp_w_per_s: float
     room_gb: float = np.inf
     """What the stores can still take, beside all that they keep."""
+    answers_per_s: float = np.inf
+    """How many servers' answers to orders the relays were measured to carry."""
 
 
 def _totals(values: Floats) -> Floats:

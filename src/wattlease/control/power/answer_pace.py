@@ -1,0 +1,33 @@
+"""How many servers can confirm an event before its deadline.
+
+An acceptance must come before the deadline, and only once servers have answered their orders.
+Relays carry those at a limited pace, which the leader measures. Where that is too slow for all the
+servers, an event goes by those that give the most: an offer counts only them, and they are the
+first to be paused.
+"""
+
+import numpy as np
+
+from wattlease.control.arrays import Mask, fitting
+from wattlease.control.servers.snapshot import SiteSnapshot
+
+SLOWEST_FACTOR = 2.5
+"""Real orders may take this many times as long as the measured ones, which change nothing."""
+LEADER_S = 0.1
+"""Of the time to a deadline: what the leader needs to judge the event, and to log its answer."""
+
+
+def beyond_reach(view: SiteSnapshot, scope: int, left_s: float, answers_per_s: float) -> Mask:
+    """The servers of a scope whose answers there is no time for. Usually there are none."""
+    units, draws, inventory = view.units, view.draws, view.inventory
+    answers = answers_per_s * max(left_s - LEADER_S, LEADER_S) / SLOWEST_FACTOR
+    if answers >= inventory.count:
+        return np.zeros(inventory.count, bool)
+    inside = inventory.within(scope)
+    fall_w = draws.running_w(inventory.peak_w) - draws.stopped_w(inventory.peak_w)
+    each_w = units.sum(fall_w * (view.allocations.pausable & inside)) / units.size
+    rows = np.flatnonzero(units.within(scope))
+    rows = rows[np.argsort(-each_w[rows], kind="stable")]
+    late = np.zeros(units.count, bool)
+    late[rows[fitting(units.size[rows], answers) :]] = True
+    return units.servers(late) & inside
