@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from wattlease.ledger.entries import Change
 from wattlease.model.api import Outcome, Reply
+from wattlease.replication.pieces import Pieces
 
 
 class WantedEntry(NamedTuple):
@@ -38,6 +39,8 @@ class StepEffects:
     servers_to_turn_on: list[str] = field(default_factory=list)
     notes: list[tuple[str, dict[str, object]]] = field(default_factory=list)
     """Lines for the daemon's own log."""
+    long_work: Pieces[None] | None = None
+    """What the leader goes on with in its next steps. It may be dropped between any two pieces."""
 
 
 class Outbox:
@@ -72,6 +75,9 @@ class Outbox:
 
     def turn_on(self, server: str) -> None:
         self._open().servers_to_turn_on.append(server)
+
+    def begin(self, long_work: Pieces[None]) -> None:
+        self._open().long_work = long_work
 
     def log(self, event: str, **fields: object) -> None:
         self._open().notes.append((event, fields))

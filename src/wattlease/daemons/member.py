@@ -60,6 +60,8 @@ from wattlease.transport.links import Peer
 MEMBERS_S = 0.25
 ADOPT_S = 0.1
 CHECK_S = 1.0
+TURN_S = 0.002
+"""Pieces of long work follow each other for this long, before the loop looks at its sockets."""
 SLOW_STEP_S = 0.1
 """A step that takes longer is logged, since every request waits for it."""
 VERY_SLOW_STEP_S = 0.4
@@ -137,9 +139,13 @@ class MemberDaemon(ABC, Generic[Core]):
         self._pulses.listen(address)
 
     def tick(self, now: float) -> None:
-        self._replica.tick(now)
-        self._replica.ticked(clock.now())
-        self._stepped(now, "tick")
+        replica, began = self._replica, now
+        while True:
+            replica.tick(now)
+            replica.ticked(now := clock.now())
+            if not replica.long_work.busy or replica.wake_at > now or now > began + TURN_S:
+                break
+        self._stepped(began, "tick")
 
     async def request(
         self,

@@ -17,18 +17,19 @@ from wattlease import raft
 from wattlease.model.api import Caller, Problem, Reply, Request, Role
 from wattlease.model.calls import Call
 from wattlease.model.formats import FormatError, TooNewError
-from wattlease.model.lanes import Lane
 from wattlease.model.release import THIS
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime, Timing
 from wattlease.model.views import SelfCheck
 from wattlease.replication import wire
 from wattlease.replication.audit import THE_CLUSTER
+from wattlease.replication.backlog import GIVE_WAY_S, Line
 from wattlease.replication.calls import Calls
 from wattlease.replication.clock import CLOCK_SAMPLE_S, CalendarClock
 from wattlease.replication.entries import Change, CommonChange, CommonState, EntryRules, Noted
 from wattlease.replication.failures import LEADER_FAILED, LeaderFailures, Remedy
 from wattlease.replication.handler import CommonHandler, Tenure
 from wattlease.replication.host import Health, LogHost
+from wattlease.replication.pieces import LongWork
 from wattlease.replication.proposals import Proposals
 from wattlease.replication.router import PATIENCE_S, LeaderTerm, RequestRouter
 
@@ -109,7 +110,10 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._requests = RequestRouter(
             self.node, self._clock, host.send, rng.getrandbits(62), self.patience_s
         )
-        self._served: Lane | None = None
+        self.long_work = LongWork()
+        self._give_way_s = GIVE_WAY_S
+        """How long costly requests wait for an urgent answer that is nearly made."""
+        self._served: Line | None = None
         self._served_at = self._idle_at = LONG_AGO
         """When a lane last had a turn, and when no request was last being kept waiting."""
         self._rested_at = LONG_AGO
@@ -190,6 +194,9 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         wake_at = min(self._node_wake_at, self._clock_sample_at, self._requests.wake_at)
         if self._stand_in is None:
             return wake_at
+        if self.long_work.busy:
+            go_on_at = max(self._now, self._requests.hushed_until)
+            return min(self._node_wake_at, self._requests.wake_at, go_on_at)
         serve_at = NEVER if self._changing else self._requests.backlog.wake_at
         return min(wake_at, max(min(self._due_at, serve_at), self._requests.hushed_until))
 
@@ -227,7 +234,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         if not self._unfit or now >= self._node_wake_at:
             self.node.tick(now)
         self._advance(now)
-        if now >= self._clock_sample_at:
+        if now >= self._clock_sample_at and not self.long_work.busy:
             self._clock_sample(now)
         self._requests.tick(now)
         self._work(now)
@@ -236,7 +243,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
     def ticked(self, now: LeaseTime) -> None:
         """When `tick` returned. A lane pays for the time that its requests took."""
         if self._served is not None:
-            self._requests.backlog.charge(self._served, now - self._served_at, self._served_at)
+            self._requests.backlog.charge(self._served, now - self._now, self._now)
             self._served = None
         elif now > self._now + LONG_WORK_S:
             self._rested_at = now + BREATH_S
@@ -339,11 +346,18 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._host.log(LEADER_FAILED, error=format_exc())
         if self._failures.governing:
             self._remedy = self._failures.failed(error, self._now)
+        self._drop_leader()
+
+    def _drop_leader(self) -> None:
         self.leader = self._handler = None
+        self.long_work.clear()
 
     def _work(self, now: LeaseTime) -> None:
         """One piece of work, so that the log and the links get a turn before the next."""
         if self._stand_in is None or now < self._requests.hushed_until:
+            return
+        if self.long_work.busy:
+            self._work_in_pieces(now)
             return
         backlog, due_at = self._requests.backlog, self._due_at
         if now < due_at or backlog.wake_at > now:
@@ -363,6 +377,16 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         if lane is not None:
             self._served, self._served_at = lane, now
             self._requests.serve(lane, self._handle, now)
+
+    def _work_in_pieces(self, now: LeaseTime) -> None:
+        backlog = self._requests.backlog
+        if backlog.wants_a_turn("event", now):
+            self._contain(self.long_work.cut_short)
+        elif backlog.is_ready("status", now) and not self._changing:
+            self._served = "status"  # Other lines are no less starved for this.
+            self._requests.serve("status", self._handle, now)
+            return
+        self._contain(self.long_work.go_on, now)
 
     def _is_starved(self, now: LeaseTime) -> bool:
         since = max(self._served_at, self._idle_at)
@@ -389,7 +413,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._woke_at, self._advanced_at = now - self._awake_s(now), now
         while True:
             self._drain_leader(now)
-            effects = self.node.drain(now)
+            effects = self.node.drain(now, may_apply=not self.long_work.under_way)
             for write in effects.writes:
                 self._host.write(write)
             for to, message in effects.sends:
@@ -410,11 +434,12 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
             if not (effects.committed or rerouted):
                 self._requests.backlog.log_full = self._proposals.full
                 self._requests.backlog.gated = self._proposals.gated
-                self._requests.backlog.give_way(self._is_confirming(), now)
+                self._requests.backlog.give_way(self._is_confirming(), now, self._give_way_s)
                 return
 
     def _leave_office(self) -> None:
-        self.leader = self._handler = self._stand_in = self._remedy = None
+        self._drop_leader()
+        self._stand_in = self._remedy = None
         self._changing = False
         self._failures.ended()
         self._proposals.clear()

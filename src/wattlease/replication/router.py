@@ -13,7 +13,7 @@ from wattlease.model.lanes import HANDLING, Handling, Lane
 from wattlease.model.members import waiting_in_words
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.replication import wire
-from wattlease.replication.backlog import ANSWER_BYTES_PER_S, Backlog, Ticket
+from wattlease.replication.backlog import ANSWER_BYTES_PER_S, Backlog, Line, Ticket
 from wattlease.replication.clock import CalendarClock
 from wattlease.replication.forwarding import Answers
 
@@ -27,6 +27,8 @@ HUSH_S = 0.15
 """The longest that the leader's other work waits while a quorum confirms a grid request."""
 HUSH_EVERY_S = 1.0
 """It waits so only this often, so that a stream of such requests cannot stop it."""
+URGENT_S = 30.0
+"""An event that is due later than this is only booked, and nothing is shed before its answer."""
 MAX_WAITING = 2500
 """For one caller in one lane, so that no flood can take another's places."""
 
@@ -46,6 +48,8 @@ class _Waiting:
     arrived_at: LeaseTime
     forwarded: bool
     """It came from another controller, and goes no further."""
+    line: Line = "read"
+    """Set when it is admitted."""
     sent_to: LeaderTerm | None = None
     sent_at: LeaseTime = LONG_AGO
     queued_at: LeaseTime = NEVER
@@ -119,12 +123,12 @@ class RequestRouter:
         """A quorum has shown that this controller still led after the request arrived."""
         if waiting := self._waiting.get(number):
             waiting.queued_at = now
-            if waiting.handling.lane == "event":
+            if waiting.line == "event":
                 self.hushed_until = min(self.hushed_until, now)
             ticket = Ticket(self._due(waiting), number, waiting.handling.light)
-            self.backlog.add(*waiting.place, ticket)
+            self.backlog.add(waiting.line, waiting.caller.name, ticket)
 
-    def serve(self, lane: Lane, handle: Handle, now: LeaseTime) -> None:
+    def serve(self, lane: Line, handle: Handle, now: LeaseTime) -> None:
         """Run one step's worth of a lane's requests."""
         for number in self.backlog.take(lane, now):
             waiting = self._waiting[number]
@@ -135,7 +139,7 @@ class RequestRouter:
         if self._counts[waiting.place] >= MAX_WAITING:
             waiting.reply(_busy(waiting))
             return
-        self._number += 1
+        self._number, waiting.line = self._number + 1, self._line(waiting)
         self._waiting[self._number] = waiting
         self._counts[waiting.place] += 1
         self._dispatch(self._number, waiting, now)
@@ -156,7 +160,7 @@ class RequestRouter:
             self._send(route.leader, ask)
         elif waiting.sent_to != route:
             self._node.read(number, now)
-            if waiting.handling.lane == "event" and now > self.hushed_until + HUSH_EVERY_S:
+            if waiting.line == "event" and now > self.hushed_until + HUSH_EVERY_S:
                 self.hushed_until = now + HUSH_S
         if waiting.sent_to != route:
             waiting.queued_at = NEVER
@@ -178,6 +182,12 @@ class RequestRouter:
             return f"{why}: {waiting_in_words(awaited)}"
         return f"{why}: is a quorum of controllers up?"
 
+    def _line(self, waiting: _Waiting) -> Line:
+        if isinstance(waiting.request, api.GetOffer):
+            return "offer"
+        is_far = self._due(waiting) > waiting.arrived_at + URGENT_S
+        return "booking" if is_far else waiting.handling.lane
+
     def _due(self, waiting: _Waiting) -> LeaseTime:
         if not isinstance(waiting.request, api.SubmitEvent):
             return waiting.arrived_at + self._patience_s
@@ -193,7 +203,7 @@ class RequestRouter:
         if len(pieces) == piece.count:
             self._finish(piece.number, b"".join(pieces[index] for index in range(piece.count)))
 
-    def _served(self, number: int, lane: Lane, now: LeaseTime, outcome: Outcome) -> None:
+    def _served(self, number: int, lane: Line, now: LeaseTime, outcome: Outcome) -> None:
         if isinstance(outcome, bytes):
             self.backlog.charge(lane, len(outcome) / ANSWER_BYTES_PER_S, now)
         self._finish(number, outcome)
@@ -201,7 +211,7 @@ class RequestRouter:
     def _finish(self, number: int, outcome: Outcome) -> None:
         if waiting := self._waiting.pop(number, None):
             self._counts[waiting.place] -= 1
-            self.backlog.discard(*waiting.place, number)
+            self.backlog.discard(waiting.line, waiting.caller.name, number)
             waiting.reply(outcome)
 
 

@@ -9,7 +9,7 @@ from wattlease_lab.scenario.schema import JobGroup
 
 def with_a_ladder(servers=20, **tables):
     live = LiveSite(servers, **tables)
-    live.leader.head_start.least_servers = 0
+    live.leader.is_large = True
     live.wait(0.5)
     return live
 

@@ -11,15 +11,21 @@ been obeyed. Each new report then only chooses which term its server has:
 | shows anything else, or the server was sent a raise   | its peak             |
 
 Anything else may be a start, a lapse, a restart, a save or a failed cap.
+
+A server that is cut off never answers, but it caps itself when its lease ends. A look counts on
+that once the answer is overdue. The sum may do so as soon as those that have yet to answer are no
+more than the fault budget allows: see `give_up_on_the_rest`.
 """
 
 from typing import Any
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.bounds.acknowledged import ACKNOWLEDGED
 from wattlease.control.bounds.allowances import chance_cover_w
+from wattlease.control.bounds.cover import unspent
+from wattlease.control.bounds.descent import Descent, Outset
 from wattlease.control.servers.foresight import LastLook
 from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -43,12 +49,18 @@ class RunningSum:
         """The view that the orders lead to."""
         self._inside = np.broadcast_to(view.inventory.within(scope), view.inventory.count)
         self._before, self._after = _terms(view, at), _terms(self.obeyed, at)
-        self._before[_LEVEL] += _gaps_w(self.obeyed, self._owing & view.silent)
+        if len(overdue := np.flatnonzero(self._owing & view.silent)):
+            self._before[_LEVEL, overdue] += _gaps_w(self.obeyed, overdue)
         self._terms = self._before * self._inside
         self._totals = self._terms.sum(axis=1, dtype=float)
         self._offset_w = max(view.offset_w(scope), self.obeyed.offset_w(scope))
         then = view.envelope.server_table
         self._heard, self._on_at = then.readings["heard"].copy(), then.switches.on_at.copy()
+        self._awaited = self._owing & view.responsive & self._inside
+        self.given_up: Ints = np.zeros(0, np.intp)
+        """The servers that count as cut off, though their answers are not yet overdue."""
+        self._lapses: Floats | float = 0.0
+        """What that changes in each of the totals."""
         self._recount(np.flatnonzero((last.table.rise_cap_w > then.rise_cap_w) & self._inside))
 
     @property
@@ -59,7 +71,7 @@ class RunningSum:
     @property
     def servers_w(self) -> float:
         """The same, without what meters show beyond the servers' levels."""
-        totals = self._totals
+        totals = self._totals + self._lapses
         cover_w = chance_cover_w(totals[_PLAIN], max(totals[_VARIANCE], 0.0))
         return float(totals[_LEVEL] + cover_w)
 
@@ -74,8 +86,35 @@ class RunningSum:
         heard, on_at = table.readings["heard"], table.switches.on_at
         servers = np.flatnonzero(((heard != self._heard) | (on_at != self._on_at)) & self._inside)
         self._heard[servers], self._on_at[servers] = heard[servers], on_at[servers]
+        self.given_up, self._lapses = servers[:0], 0.0
         self._recount(servers)
         return self.hoped_w < hoped_w
+
+    def give_up_on_the_rest(self) -> None:
+        """Count on the leases of the servers that have yet to answer, if those are few enough.
+
+        Every lease that is granted from now on carries its server's order. So each of them either
+        obeys or lapses within a lease's length, and counts at the higher of those two levels.
+        """
+        view, servers = self._view, np.flatnonzero(self._awaited)
+        if not 0 < len(servers) <= unspent(view):
+            return
+        # Any other has sent news of its own, or could be running under an earlier leader's order.
+        plain = self._terms[_LEVEL, servers] == self._before[_LEVEL, servers]
+        plain &= view.current[servers] & ~view.envelope.standing.doubted[servers]
+        outset = Outset.of(view, self._before[_LEVEL], view.inventory.safe_cap_w, servers[plain])
+        descent = Descent(view.inventory, outset, self.at - view.now, 0.0)
+        if descent.lapses_count:
+            self.given_up = servers[plain]
+            self._lapses = self._lapse_terms(descent, self.given_up)
+
+    def _lapse_terms(self, descent: Descent, servers: Ints) -> Floats:
+        from_w = descent.outset.level_w
+        to_w = np.maximum(self._view.envelope.leaseless_w[servers], self._after[_LEVEL, servers])
+        fall_w = (from_w - descent.after_lapse_w(from_w, to_w)).sum(dtype=float)
+        gaps_w = _gaps_w(self.obeyed, servers).sum(dtype=float)
+        risk = descent.lapse_risk(excess(from_w - to_w))
+        return np.array([gaps_w - fall_w, risk.beyond_w[self.scope], risk.variance[self.scope], 0])
 
     def _recount(self, servers: Ints) -> None:
         if not len(servers):
@@ -97,6 +136,7 @@ class RunningSum:
         self._totals -= self._terms.take(servers, axis=1).sum(axis=1, dtype=float)
         self._totals += terms.sum(axis=1, dtype=float)
         self._terms[:, servers] = terms
+        self._awaited[servers[obeyed]] = False
 
     def _is_usual(self, servers: Ints, report: dict[str, Any]) -> Mask:
         """Nothing has happened there but, perhaps, a lower cap or a pause."""
@@ -138,12 +178,10 @@ def _terms(view: SiteSnapshot, at: LeaseTime) -> Floats:
     return np.array(rows, np.float32)
 
 
-def _gaps_w(obeyed: SiteSnapshot, silent: Mask) -> Floats | float:
+def _gaps_w(obeyed: SiteSnapshot, servers: Ints) -> Floats:
     """The ripple of `obeyed` counts on these servers' slices. Until they answer, they owe that."""
-    draws, cap_w = obeyed.draws, obeyed.inventory.peak_w
-    if not (silent := silent & draws.sliced & ~obeyed.run).any():
-        return 0.0
-    return (draws.stopped_w(cap_w) - draws.trough_w(cap_w)) * silent
+    draws, cap_w = obeyed.draws[servers], obeyed.inventory.peak_w[servers]
+    return (draws.stopped_w(cap_w) - draws.trough_w(cap_w)) * (draws.sliced & ~obeyed.run[servers])
 
 
 def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stopped: bool) -> Mask:

@@ -42,9 +42,11 @@ class Confirmer:
         observer: Observer,
         observe: Callable[[LeaseTime], SiteSnapshot],
         round_s: float,
+        is_large: bool,
     ) -> None:
+        """On a site that `is_large`, the last few answers are seldom worth waiting for."""
         self._events, self._observer, self._observe = events, observer, observe
-        self._round_s = round_s
+        self._round_s, self._is_large = round_s, is_large
         self.look_s = LULL_S + round_s * events.inventory.count / 1e6
         """The least time between two looks that are no round's."""
         self._grounds: object = None
@@ -79,6 +81,8 @@ class Confirmer:
         for limit, total, most_w in self._awaited:
             if total.take_news():
                 self._lowered_at = now
+            if self._is_large and total.mean_w > most_w:
+                total.give_up_on_the_rest()
             if total.mean_w <= most_w:
                 self.confirmed_by[1].append(total)
                 self._events.confirm(limit, now)

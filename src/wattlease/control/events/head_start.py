@@ -23,9 +23,8 @@ from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.api import EventRequest
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.pieces import Pieces
 
-LEAST_SERVERS = 2000
-"""A smaller site judges an event in a few milliseconds, and keeps no ladder."""
 RENEW_S = 0.7 * OFFER_LIFE_S
 """A ladder stands for as long as an offer, counted from its view, which may be a round old."""
 JUST_SENT_S = 0.1
@@ -49,15 +48,13 @@ class _Kept(NamedTuple):
 class HeadStart:
     events: Events
     allocations: Allocations
-    least_servers: int = LEAST_SERVERS
     _kept: _Kept | None = None
     _tried_at: LeaseTime = LONG_AGO
 
     def is_due(self, now: LeaseTime) -> bool:
-        large = self.events.inventory.count >= self.least_servers
-        return large and now >= self._tried_at + RENEW_S and self._is_at_rest(now)
+        return now >= self._tried_at + RENEW_S and self._is_at_rest(now)
 
-    def prepare(self, view: SiteSnapshot, now: LeaseTime) -> None:
+    def prepare(self, view: SiteSnapshot, now: LeaseTime) -> Pieces[None]:
         self._kept, self._tried_at = None, now
         event, limit = self.events.judge(_ANY_DROP, "", view)
         if event.target_w is None or event.fallen_w or event.stacked_w or view.gate_open:
@@ -65,11 +62,14 @@ class HeadStart:
         pace = self.events.agendas.answers_per_s()
         if beyond_reach(view, limit.scope, limit.due - view.now, pace).any():
             return  # A ladder goes by what jobs are worth, however many orders that takes.
+        yield
         # Offers wander from view to view, by less than the slack that each keeps back.
         floor_w = (
             event.baseline_w * (1 - OFFER_SLACK) - self.events.offer(event, limit, view).drop_w
         )
+        yield
         ladder = Ladder(view, view.slices_room_w)
+        yield
         curve = ladder.from_now(limit.due - view.now)
         rungs = ladder.rungs[:, 0] * ~(half_launched(view) | view.allocations.leaving)
         reached_w = curve.from_w - curve.instant_w[: RUNGS + 1]

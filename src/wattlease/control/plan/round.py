@@ -30,6 +30,7 @@ from wattlease.control.plan.turn_room import (
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.pieces import Pieces, at_once
 
 
 class ParkingNeeds(NamedTuple):
@@ -102,6 +103,10 @@ class _Course(NamedTuple):
 
 
 def plan(given: PlanInput) -> RoundPlan:
+    return at_once(plan_in_pieces(given))
+
+
+def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     given = replace(given, view=with_uncapped_at_peak(given.view))
     view, parking, shed = given.view, given.parking, Shed(given.view)
     shed.smooth()
@@ -110,6 +115,7 @@ def plan(given: PlanInput) -> RoundPlan:
     course = _course(given, parking.spared | launching | view.turns.running)
     if course.wanted:
         course = _with_probes(view, course, shed)
+        yield
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(course.planner(), each)
@@ -117,7 +123,9 @@ def plan(given: PlanInput) -> RoundPlan:
         view, course.plan, _far_under(view, course, shed), first, parking.next_up
     )
     raises = raises[~(given.measuring | given.timing)[raises.servers]]
+    yield
     _lower(given, course, raises, shed)
+    yield
     holding = _holding(view, course.plan, shed)
     uncapped = _hold_for_measuring(given, shed)
     falls = falls_of(view, shed)

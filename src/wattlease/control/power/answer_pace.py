@@ -11,7 +11,7 @@ import numpy as np
 from wattlease.control.arrays import Mask, fitting
 from wattlease.control.servers.snapshot import SiteSnapshot
 
-SLOWEST_FACTOR = 2.5
+SLOWEST_FACTOR = 2.0
 """Real orders may take this many times as long as the measured ones, which change nothing."""
 LEADER_S = 0.1
 """Of the time to a deadline: what the leader needs to judge the event, and to log its answer."""

@@ -67,7 +67,7 @@ class Changes:
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
         self.found_slicing = np.zeros(count, bool)
-        """It was first seen in a slice that its cap already held down, and has not changed since."""
+        """It was first seen in a slice that its cap held down, and has not changed since."""
         self.frozen: Mask = np.zeros(count, bool)
         """Its meter has long repeated a value that is under what its job should draw."""
         self.unmoved: Mask = np.zeros(count, bool)

@@ -49,7 +49,7 @@ def _read(leader: Leader, now: float, rng: Random) -> None:
         case "status":
             Reports(leader).status([views.ControllerView("", "", "leader")], now)
         case "offer":
-            Offers(leader).standing(hall)
+            Offers(leader).standing(api.GetOffer(hall))
         case "preview":
             start += timedelta(seconds=rng.choice((0, 0, 100, 10_000)))
             deadline_s = rng.choice(views.OFFER_DEADLINES_S)

@@ -1,5 +1,6 @@
 """Holds each running sum that confirms an event to the bound that a whole look would have given."""
 
+from wattlease.control.arrays import LONG_AGO
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.running_sum import RunningSum
 from wattlease.control.frozen import freeze, thawed
@@ -21,5 +22,8 @@ def looked_w(total: RunningSum, now: float) -> float:
     """The bound that the sum stands for. The look is not kept, so the run goes on unchanged."""
     table = thawed(total.last.table.frozen())
     table.take_acknowledgements()
+    if len(total.given_up) > total.last.view.inventory.silent_budget:
+        raise ViolationError("envelope", "an event was confirmed with over 5% of answers missing")
+    table.owed_since[total.given_up] = LONG_AGO
     bound = confirmed(total.last.retaken(freeze(table), now), total.at)[total.scope]
     return bound.mean_w - bound.offset_w
