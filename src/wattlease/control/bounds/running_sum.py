@@ -76,6 +76,11 @@ class RunningSum:
         return float(totals[_LEVEL] + cover_w)
 
     @property
+    def gaps_w(self) -> float:
+        """How much higher the ripple may be without the slices of those that were given up on."""
+        return float(_gaps_w(self.obeyed, self.given_up).sum()) if len(self.given_up) else 0.0
+
+    @property
     def hoped_w(self) -> float:
         """About the least that such a view could show. It tells only whether a look is worth it."""
         return float(self._totals[_HOPED]) + self._offset_w
@@ -112,9 +117,8 @@ class RunningSum:
         from_w = descent.outset.level_w
         to_w = np.maximum(self._view.envelope.leaseless_w[servers], self._after[_LEVEL, servers])
         fall_w = (from_w - descent.after_lapse_w(from_w, to_w)).sum(dtype=float)
-        gaps_w = _gaps_w(self.obeyed, servers).sum(dtype=float)
         risk = descent.lapse_risk(excess(from_w - to_w))
-        return np.array([gaps_w - fall_w, risk.beyond_w[self.scope], risk.variance[self.scope], 0])
+        return np.array([-fall_w, risk.beyond_w[self.scope], risk.variance[self.scope], 0])
 
     def _recount(self, servers: Ints) -> None:
         if not len(servers):
