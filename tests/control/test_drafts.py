@@ -16,6 +16,10 @@ JOB_S = 0.1
 
 
 class Large(Replica):
+    def __init__(self, *given):
+        super().__init__(*given)
+        self.site_reader.servers_at_once = 0
+
     @property
     def allocations_type(self):
         process = self._host

@@ -21,7 +21,7 @@ from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.power.ladder import RUNGS, Ladder
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.api import EventRequest
+from wattlease.model.api import EventRequest, ProblemError
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.pieces import Pieces
 
@@ -56,7 +56,10 @@ class HeadStart:
 
     def prepare(self, view: SiteSnapshot, now: LeaseTime) -> Pieces[None]:
         self._kept, self._tried_at = None, now
-        event, limit = self.events.judge(_ANY_DROP, "", view)
+        try:
+            event, limit = self.events.judge(_ANY_DROP, "", view)
+        except ProblemError:
+            return  # A new leader has yet to hear from the site meter, or from a scheduler.
         if event.target_w is None or event.fallen_w or event.stacked_w or view.gate_open:
             return
         pace = self.events.agendas.answers_per_s()

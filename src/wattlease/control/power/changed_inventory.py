@@ -76,7 +76,7 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
 
 def _rows_in(old: Site, site: Site) -> Ints:
     """For each server: its row in the old site, or -1."""
-    return np.array([old.index_of.get(server.name, -1) for server in site.servers])
+    return np.array(site.rows_in(old))
 
 
 def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arrival]:

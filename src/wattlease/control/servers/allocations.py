@@ -15,6 +15,9 @@ from wattlease.ledger.state import Ledger
 from wattlease.ledger.teams import terms_of
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
 
+SERVERS_A_JOB = 20
+"""To lay out this many servers of a gang takes as long as one more job."""
+
 
 class AllocationStamp(NamedTuple):
     """It differs whenever a frozen copy would, but for the time that jobs have left."""
@@ -44,7 +47,8 @@ class Allocations(JobColumns):
         self.draft: Allocations | None = None
         """The same for an inventory that may come next. It is told of every change too."""
         self._unread = dict.fromkeys(reversed(ledger.state.jobs))
-        self.read_on(len(self._unread) if at_once else 0)
+        while at_once and self._unread:
+            self.read_on(self.jobs_a_piece)
         self.servers_changed([*ledger.state.asleep, *ledger.state.service])
 
     @property
@@ -52,10 +56,15 @@ class Allocations(JobColumns):
         return bool(self._unread)
 
     def read_on(self, jobs: int) -> None:
-        """Take in this many more of the jobs that the ledger had at first, as they are now."""
-        for _ in range(min(jobs, len(self._unread))):
+        """Take in this many more of the jobs that the ledger had at first, as they are now.
+
+        A gang counts as several, by the time that it takes.
+        """
+        while jobs > 0 and self._unread:
+            jobs -= 1
             if job := self.ledger.state.jobs.get(self._unread.popitem()[0]):
                 self.job_changed(job)
+                jobs -= len(job.servers) // SERVERS_A_JOB
 
     def begin_draft(self, inventory: Inventory) -> "Allocations":
         """One that is whole at once is not kept, since it is as quickly made again."""

@@ -15,6 +15,7 @@ TAKE_UP_S = 15.0
 """Followers have taken up a change by then. A few of its pieces cannot be made short."""
 DRAFT_KEPT_S = 600.0
 """Time for an operator to read a dry run and confirm it. After that the memory is given back."""
+WORKING_OUT = "the leader is working out the changed site"
 
 
 def is_same(one: Site, other: Site) -> bool:
@@ -37,5 +38,5 @@ def draft_for(site: Site, present: Allocations) -> Allocations:
 def finished_draft(site: Site, present: Allocations) -> Allocations:
     """For a request. Its client asks again until the draft is whole."""
     if (draft := draft_for(site, present)).unfinished:
-        raise ProblemError("unavailable", "the leader is working out the changed site")
+        raise ProblemError("unavailable", WORKING_OUT)
     return draft
