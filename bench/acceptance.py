@@ -1,6 +1,6 @@
 """From a request to its acceptance at 12,000 servers, under 500 status reads a second.
 
-python bench/acceptance.py [--events 100] [--runs 1] [--whole-offer]
+python bench/acceptance.py [--events 100] [--runs 1] [--whole-offer] [--scale 1]
 
 Each event asks for 6 MW from a site that is back at full power, in turn within 1 s and 10 s. So
 each is shed, confirmed by the agents and committed before its answer. It is then cancelled.
@@ -49,10 +49,11 @@ def main():
     parser = shared.options(__doc__)
     parser.add_argument("--events", type=shared.positive, default=100)
     parser.add_argument("--whole-offer", action="store_true")
+    parser.add_argument("--scale", type=float, default=1, help="the share of those servers")
     given = parser.parse_args()
     table, like = shared.Table(given), "rated" if given.whole_offer else "calm"
     for seed in shared.seeds(given):
-        with live.open_site("acceptance", seed, given.out, like) as box:
+        with live.open_site("acceptance", seed, given.out, like, given.scale) as box:
             measure(table, box, max(given.events, len(DEADLINES_S)), given.whole_offer)
     table.finish()
 

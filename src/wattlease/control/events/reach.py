@@ -67,14 +67,15 @@ class ReachProbe:
         mean_s = max((reach.reach_s - SENSOR_S) / LOST_RELAY_FACTOR, 1e-3)
         return len(self.server_table.cap_w) / (2 * mean_s)
 
-    def renew_for_offers(self, offered: bool, now: LeaseTime) -> None:
+    def renew_for_offers(self, in_use: bool, now: LeaseTime) -> None:
         """A large site's offers rest on the figure too, and cannot wait for a measurement.
 
-        A probe would delay the event that takes what was just `offered`, so it waits a while.
+        A probe waits while the relays are `in_use`: raises are going out, or an offer has been
+        quoted and may be taken at any moment. It does not wait for ever.
         """
-        if offered and self._age_s(now) < OLDEST_S:
-            self._rested_at = max(self._rested_at, now + SENSOR_S)
         led_s = now - self.server_table.since
+        if in_use and min(self._age_s(now), led_s) < OLDEST_S:
+            self._rested_at = max(self._rested_at, now + SENSOR_S)
         at_rest = not (self.commitments.any_begun(now) or self.commitments.standby.claims)
         if at_rest and led_s > FIRST_RENEW_S and not self._was_just_used(now):
             measuring = self._ordered_at is not None or self in self.decisions
