@@ -84,5 +84,5 @@ def test_a_server_that_took_the_last_leaders_raise_unheard_falls_from_its_readin
     for cap_w, draw_w, silent in ((5000, 5000, True), (GPU.min_cap_w, WORK.busy_w, False)):
         caps_w, draws_w = np.full((4, 2), (cap_w, draw_w), np.float32).T
         standing = copy_with(snapshot.envelope.standing, cap_w=caps_w, silent=np.full(4, silent))
-        changes.note(standing, snapshot.draws, caps_w, draws_w)
+        changes.note(standing, snapshot.draws, caps_w, draws_w, np.full(4, -1))
     assert changes.was_w.min() > 0.97 * WORK.busy_w
