@@ -67,19 +67,20 @@ class ReachProbe:
         mean_s = max((reach.reach_s - SENSOR_S) / LOST_RELAY_FACTOR, 1e-3)
         return len(self.server_table.cap_w) / (2 * mean_s)
 
-    def renew_for_offers(self, in_use: bool, now: LeaseTime) -> None:
+    def renew_for_offers(self, doubted_at: LeaseTime, in_use: bool, now: LeaseTime) -> None:
         """A large site's offers rest on the figure too, and cannot wait for a measurement.
 
-        A probe waits while the relays are `in_use`: raises are going out, or an offer has been
-        quoted and may be taken at any moment. It does not wait for ever.
+        It is renewed soon after a term begins, or after an event's answers were too late, which is
+        `doubted_at`. A probe waits while the relays are `in_use`: raises are going out, or an
+        offer has been quoted and may be taken at any moment. It does not wait for ever.
         """
-        led_s = now - self.server_table.since
-        if in_use and min(self._age_s(now), led_s) < OLDEST_S:
+        trusted_s = now - max(self.server_table.since, doubted_at)
+        if in_use and min(self._age_s(now), trusted_s) < OLDEST_S:
             self._rested_at = max(self._rested_at, now + SENSOR_S)
         at_rest = not (self.commitments.any_begun(now) or self.commitments.standby.claims)
-        if at_rest and led_s > FIRST_RENEW_S and not self._was_just_used(now):
+        if at_rest and trusted_s > FIRST_RENEW_S and not self._was_just_used(now):
             measuring = self._ordered_at is not None or self in self.decisions
-            self._is_outdated = not measuring and self._age_s(now) > min(led_s / 2, RENEW_S)
+            self._is_outdated = not measuring and self._age_s(now) > min(trusted_s / 2, RENEW_S)
 
     def once_known(self, answer: Callable[[LeaseTime], None], reply: Reply, now: LeaseTime) -> None:
         """Answer a request now, or after a measurement. An offer is taken on its own figure."""
