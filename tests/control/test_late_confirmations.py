@@ -104,3 +104,14 @@ def test_an_offer_is_confirmed_with_the_ripple_that_slices_will_have_at_its_dead
     assert live.world.t_s - asked_s < 0.2
     live.wait(10)
     assert_truly_kept(live, event)
+
+
+def test_a_floor_does_not_rise_between_a_jobs_stop_and_the_entry_that_frees_its_servers():
+    """Such a server has a job in the ledger and none running, like one that is about to restore."""
+    live = LiveSite(8)
+    floors_w = [live.agenda().floor_cache.floor(-1, True, 10).power_w]
+    live.send(api.CancelJob(live.cluster.genesis.running[0].id))
+    while live.snapshot().has_job.all():
+        floors_w.append(live.agenda().floor_cache.floor(-1, True, 10).power_w)
+        live.wait(0.002)
+    assert max(floors_w) < 1.003 * floors_w[0]

@@ -141,7 +141,7 @@ class DeepestTerms(ServerTerms):
         if self._descent.left_s <= RESTORE_S:
             restoring = self._load.busy & ~view.has_job
             restoring[view.envelope.copying] = True
-            at = np.flatnonzero(restoring & ~view.running)
+            at = np.flatnonzero(restoring & ~view.running & ~view.allocations.stopping)
             reading_w = inventory.idle_w[at] + inventory.checkpoint_w[at]
             reached_w[at] = np.maximum(reached_w[at], reading_w)
         return self._as_held_w(reached_w)
