@@ -156,3 +156,16 @@ def test_the_book_has_a_claim_for_the_gap_of_servers_that_may_be_booting():
     live.wait(5)
     assert live.snapshot().silent.sum() == 8
     assert live.leader.ramp.book.standing.ripple_w >= steepest_w(live, live.world.t_s - 2.5)
+
+
+def test_rises_keep_their_room_while_silent_servers_may_or_may_not_be_slicing():
+    ramp_w = 80_000
+    live = sliced_site(120, ramp_w=ramp_w)
+    live.cluster.network.cut.update(job.servers[0] for job in by_phase(live)[:24])
+    assert live.event("e", 10, hold_s=5, drop_mw=0.34).result == "accepted"
+    live.wait(14)
+    assert live.leader.ramp.book.room_w > 0.2 * ramp_w
+    since_s, held_mw = live.world.t_s, live.power_mw()
+    live.wait(11)
+    assert (live.power_mw() - held_mw) * 1e6 > 1.2 * ramp_w
+    assert steepest_w(live, since_s) <= ramp_w

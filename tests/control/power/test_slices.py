@@ -111,6 +111,15 @@ def test_jobs_that_are_queued_by_phase_are_released_in_balance(seed):
     assert len(pulses.start_s) < len(jobs) / 3, "the rest are released in parts"
 
 
+def test_a_long_queue_first_releases_the_slices_whose_ripple_takes_up_the_ramp():
+    even_s, crowded_s = np.linspace(0, PERIOD_S, 200, endpoint=False), np.full(7, 1.0)
+    phases_s = [*np.random.default_rng(1).permutation(even_s), *crowded_s]
+    pulses = pulses_of(phases_s, np.ones(len(phases_s)))
+    first = release_order(pulses, ripple_w := pulses.ripple_w(), SITE)[:6]
+    assert np.ptp(ripple_w) < ramp_limit.tolerated_ripple_w(SITE)
+    assert np.ptp(ripple_w - pulses[first].ripple_w()) < np.ptp(ripple_w) / 2
+
+
 def default_jobs(count, **terms):
     return JobGroup("work", count, pause="default", **terms)
 

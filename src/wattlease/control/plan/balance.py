@@ -21,6 +21,15 @@ MOST_A_PASS = 1000
 """Of jobs. It bounds a round's work; what is left waits for the next."""
 LOOK_AHEAD = 200
 """Of jobs in their own order, in each pass. Most passes end well before that."""
+BACKLOG_S, MANY_JOBS = 1.0, 100
+"""A queue is long if it would fill the ramp for this time, and has so many jobs to choose from."""
+EVEN = 0.08
+"""A long queue's ripple is first brought under this share of the limit, since each watt of ripple
+is a watt a second that cannot come back."""
+A_BITE = 0.3
+"""A pass releases this share of the ripple. More would dig a trough where its peak was."""
+LAST_IN_LINE = 1.3
+"""The last job of the queue goes before the first only if it evens this many times as much."""
 
 
 def too_uneven(pulses: Pulses, ripple_w: Floats, site: Site, room_w: float = NEVER) -> Mask:
@@ -86,12 +95,31 @@ def release_order(
     for _ in range(PASSES):
         if not waiting.any() or len(order) >= MOST_A_PASS or pulses.height_w[order].sum() > round_w:
             break
-        rows = _next_released(pulses, waiting, ripple_w, site, must and not order, room_w)
+        if not len(rows := _making_room(pulses, waiting, ripple_w, site, room_w)):
+            rows = _next_released(pulses, waiting, ripple_w, site, must and not order, room_w)
         if not len(rows):
             break
         order += rows.tolist()
         waiting[rows], ripple_w = False, ripple_w - pulses[rows].ripple_w()
     return np.array(order, np.intp)
+
+
+def _making_room(
+    pulses: Pulses, waiting: Mask, ripple_w: Floats, site: Site, room_w: float
+) -> Ints:
+    """The jobs that go out of turn, because a smaller ripple lets all the rest go sooner."""
+    even_w, size_w = EVEN * ramp_limit.largest_step_w(site), float(np.ptp(ripple_w))
+    backlog_s = pulses.height_w[waiting].sum() / ramp_limit.largest_step_w(site)
+    few = np.count_nonzero(pulses.height_w[waiting]) < MANY_JOBS
+    if size_w <= even_w or backlog_s < BACKLOG_S or few:
+        return np.zeros(0, np.intp)
+    gain = _gain(pulses, np.full(len(waiting), -1.0), ripple_w) / np.maximum(pulses.height_w, 1)
+    gain /= np.linspace(1, LAST_IN_LINE, len(waiting))
+    rows = np.flatnonzero(waiting & (gain > 0))
+    rows = rows[np.argsort(-gain[rows], kind="stable")][:MOST_A_PASS]
+    rows = rows[: enough(pulses.height_w[rows], A_BITE * size_w)]
+    sizes_w = np.ptp(ripple_w - np.cumsum(pulses[rows].each_w(), axis=0), axis=1)
+    return rows[: _first(sizes_w > max(ramp_limit.tolerated_ripple_w(site, room_w), size_w))]
 
 
 def _next_released(

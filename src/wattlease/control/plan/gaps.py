@@ -33,13 +33,18 @@ class Ceiling(NamedTuple):
 
 
 def shifts(
-    pulses: Pulses, lone: Mask, aim_w: float, enough_w: float, ceilings: list[Ceiling]
+    pulses: Pulses,
+    lone: Mask,
+    aim_w: float,
+    enough_w: float,
+    ceilings: list[Ceiling],
+    beside_w: Floats | float = 0.0,
 ) -> tuple[Ints, Ints]:
     """Which of the `lone` jobs to shift so that the ripple falls to `aim_w`, and by what slots.
 
-    None, unless it falls to `enough_w` at least.
+    None, unless it falls to `enough_w` at least. It counts together with the ripple `beside_w`.
     """
-    ripple_w, rows = pulses.ripple_w(), np.flatnonzero(lone & (pulses.height_w > 0))
+    ripple_w, rows = pulses.ripple_w() + beside_w, np.flatnonzero(lone & (pulses.height_w > 0))
     rows = rows[np.argsort(-pulses.height_w[rows].round(-2), kind="stable")][:MOST_WEIGHED]
     all_w, tried = pulses[rows].each_w(), np.zeros(len(rows), bool)
     chosen: list[tuple[int, int]] = []

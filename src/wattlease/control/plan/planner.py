@@ -14,6 +14,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.balance import flips
+from wattlease.control.plan.doubts import doubts_w, hedge_w
 from wattlease.control.plan.gaps import unsliceable
 from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
 from wattlease.control.scopes import WHOLE_SITE
@@ -307,7 +308,7 @@ class Planner:
         if not (paused & (self._stopped_speed > 0)).any():
             return np.zeros_like(paused)
         view, (pulses, unheard) = self._view, self._slices
-        ripple_w = pulses.ripple_w(paused) + unheard.ripple_w()
+        ripple_w = pulses.ripple_w(paused) + unheard.ripple_w() + self._hedge_w
         allowed_w = ramp_limit.tolerated_ripple_w(view.inventory.site, view.slices_room_w)
         if np.ptp(ripple_w) <= allowed_w:
             return np.zeros_like(paused)
@@ -315,6 +316,10 @@ class Planner:
         cost: Floats = np.abs(paid - self.pause_price) + STICKINESS
         cost = select(free, cost * select(paused == self._was_paused, 1.0, SETTLED), NEVER)
         return flips(pulses, paused, ripple_w, cost, allowed_w)
+
+    @cached_property
+    def _hedge_w(self) -> Floats:
+        return hedge_w(self._view, doubts_w(self._view, self._view.run))
 
     @cached_property
     def _slices(self) -> tuple[Pulses, Pulses]:

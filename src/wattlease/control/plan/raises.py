@@ -6,14 +6,13 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select
+from wattlease.control.plan.doubts import rippling
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
-from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
 from wattlease.model.draws import level_under_cap_w
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
@@ -39,11 +38,6 @@ class Raises:
         if isinstance(chosen, np.ndarray) and chosen.dtype == bool and chosen.all():
             return self
         return Raises(*[column[chosen] for column in vars(self).values()])
-
-
-def rippling(draws: Draws) -> Mask:
-    """The servers whose slices are known to have gaps between them, and so count in the ripple."""
-    return draws.sliced & (draws.duty + draws.stop.overrun_s / PERIOD_S < 1)
 
 
 def light_phase_w(snapshot: SiteSnapshot) -> Floats:

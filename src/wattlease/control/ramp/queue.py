@@ -5,11 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, first_of_run
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.claims import TIMED_SHARES, Cause, Course, Priority, RiseClaims
-from wattlease.control.ramp.releases import Releases, allowed_ripple_w, first_of_run
+from wattlease.control.ramp.releases import Releases, allowed_ripple_w
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.ramp.swings import HeldSwings
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -33,7 +33,7 @@ def line_up(
     releases = Releases(raises, snapshot)
     if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.known_w)).servers):
         return RaiseQueue(Releases(mends, snapshot), fills_gap=True, needed=needed)
-    balanced = releases.in_balance(ripple.known_w, free_w, needed)
+    balanced = releases.in_balance(ripple.known_w + ripple.hedge_w, free_w, needed)
     return RaiseQueue(Releases(balanced, snapshot), fills_gap=False, needed=needed)
 
 
@@ -68,8 +68,16 @@ def as_claims(
         priority,
         snapshot.units.row[at],
         swings.after_each(raises),
-        releases.growth_w(ripple.known_w),
+        _growth_w(releases, ripple),
     )
+
+
+def _growth_w(releases: Releases, ripple: SiteRipple) -> Floats | float:
+    """Under a hedge the ripple may have either of two shapes, which are about as large."""
+    growth_w = releases.growth_w(ripple.known_w)
+    if not ripple.hedge_w.any():
+        return growth_w
+    return np.maximum(growth_w, releases.growth_w(ripple.known_w + 2 * ripple.hedge_w))
 
 
 def cap_courses(servers: Ints, snapshot: SiteSnapshot) -> Ints:

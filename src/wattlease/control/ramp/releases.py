@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, excess
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, excess, first_of_run
 from wattlease.control.groups import Groups
 from wattlease.control.plan.balance import MOST_A_PASS, fillers, release_order
 from wattlease.control.plan.raises import Raises
@@ -136,10 +136,3 @@ class Releases:
 def allowed_ripple_w(snapshot: SiteSnapshot) -> float:
     """A ripple that is larger than this has outgrown its room."""
     return max(ramp_limit.most_ripple_w(snapshot.inventory.site), snapshot.slices_room_w)
-
-
-def first_of_run(values: Ints) -> Ints:
-    """For each element: where the run of equal values that it lies in begins."""
-    first = np.arange(len(values))
-    first[1:] *= values[1:] != values[:-1]
-    return np.maximum.accumulate(first)

@@ -14,8 +14,8 @@ from numpy.lib.stride_tricks import sliding_window_view
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.groups import Groups
-from wattlease.control.plan.raises import Raises, rippling
-from wattlease.control.ramp.releases import first_of_run
+from wattlease.control.plan.doubts import doubts_w, hedge_w, ripple_of_w, unmeasured_ripple_w
+from wattlease.control.plan.raises import Raises
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -49,26 +49,42 @@ class SiteRipple:
     @cached_property
     def shapes_w(self) -> Floats:
         """A row for each shape that it may truly have, with the slices that are not known."""
+        heard_w = self._heard_shapes_w
+        return np.vstack([heard_w, *(heard_w + x for x in self._doubts_w if np.any(x))])
+
+    @cached_property
+    def _heard_shapes_w(self) -> Floats:
+        """Those of the shapes in which silent servers do what the bounds take them to."""
         snapshot = self._snapshot
         paused = ~((snapshot.silent & snapshot.top_run) | (~snapshot.silent & self._run))
-        all_w = self.known_w + _unmeasured_ripple_w(snapshot, paused)
+        all_w = self.known_w + unmeasured_ripple_w(snapshot, paused)
         shapes_w = all_w[None]
         if all_w.any():
             lasting_w = all_w - self.known_w + self.lasting.ripple_w()
             former_w = snapshot.former_slices_w(WHOLE_SITE)
             shapes_w = np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
-        doubts_w = [x for x in _doubts_w(snapshot, self._run) if np.any(x)]
-        return np.vstack([shapes_w, *(shapes_w + each_w for each_w in doubts_w)])
+        return shapes_w
 
     @cached_property
-    def peak_w(self) -> float:
-        peak_w = float(self.shapes_w.max()) + self._blur_w if self.shapes_w.any() else 0.0
-        return peak_w + self._stuck_w
+    def hedge_w(self) -> Floats:
+        """By slot: shifts and releases even out the sum of this and the known ripple."""
+        return hedge_w(self._snapshot, self._doubts_w)
+
+    @cached_property
+    def _doubts_w(self) -> list[Floats]:
+        return doubts_w(self._snapshot, self._run)
+
+    @cached_property
+    def extremes_w(self) -> tuple[Floats, Floats]:
+        """Its troughs and its peaks: as the bounds take silent servers, and under each doubt."""
+        truths_w = np.array([self._heard_shapes_w + x for x in (0.0, *(self._doubts_w or (0, 0)))])
+        blur_w = self._blur_w if truths_w.any() else 0.0
+        return truths_w.min(axis=(1, 2)), truths_w.max(axis=(1, 2)) + blur_w + self._stuck_w
 
     @cached_property
     def doubt_w(self) -> float:
         """The most by which silent servers can make it larger than the known slices do."""
-        return float(max(map(np.ptp, _doubts_w(self._snapshot, self._run)), default=0.0))
+        return float(max(map(np.ptp, self._doubts_w), default=0.0))
 
     def is_good_moment(self, one: Raises, needed: bool) -> bool:
         """Whether this raise, given now, fits beside each shape.
@@ -86,8 +102,8 @@ class SiteRipple:
         shapes_w = np.vstack([shapes_w, *(shapes_w + each_w for each_w in self._suspects_w)])
         resumed = np.zeros(snapshot.inventory.count, bool)
         resumed[one.servers] = ~snapshot.run[one.servers]
-        ended_w = _ripple_of_w(snapshot, resumed, snapshot.cap_w)
-        added_w = rise_w - ended_w - _unmeasured_ripple_w(snapshot, resumed)
+        ended_w = ripple_of_w(snapshot, resumed, snapshot.cap_w)
+        added_w = rise_w - ended_w - unmeasured_ripple_w(snapshot, resumed)
         rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in shapes_w], axis=0)
         slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
         return bool(rises_w[slot] <= max(self._room_w, needed * _best_w(rises_w)))
@@ -145,54 +161,21 @@ class Troughs:
 
     def __init__(self, span_s: float) -> None:
         self._span_s = span_s
-        self._ended: deque[tuple[LeaseTime, float]] = deque()
-        self._trough_w = 0.0
+        self._ended: deque[tuple[LeaseTime, Floats]] = deque()
+        self._troughs_w: Floats = np.zeros(3)
 
     def claim_w(self, ripple: SiteRipple, now: LeaseTime) -> float:
-        """Note this round's ripple, and return its claim: from the lowest trough to its peak."""
-        self._ended.append((now, self._trough_w))
+        """Note this round's ripple, and return its claim: from the lowest trough to its peak.
+
+        Silent servers keep doing whatever they do, so no rise begins under one doubt about them
+        and ends under another.
+        """
+        self._ended.append((now, self._troughs_w))
         while self._ended[0][0] < now - self._span_s:
             self._ended.popleft()
-        self._trough_w = float(ripple.shapes_w.min())
-        return ripple.peak_w - min(self._trough_w, *(trough_w for _, trough_w in self._ended))
-
-
-def _ripple_of_w(snapshot: SiteSnapshot, few: Mask, cap_w: Floats) -> Floats:
-    """The ripple of a few servers' slices, at a cost that does not grow with the site."""
-    if not len(at := np.flatnonzero(few)):
-        return np.zeros(SLOTS)
-    gangs = Groups(first_of_run(snapshot.units.row[at]))
-    return snapshot.draws[at].pulses(gangs, cap_w[at], few[at]).ripple_w()
-
-
-def _unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
-    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
-    draws = snapshot.draws
-    unknown = paused & (draws.duty > 0)
-    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
-        return 0.0
-    rated = draws.as_rated
-    return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
-
-
-def _doubts_w(snapshot: SiteSnapshot, run: Mask) -> list[Floats]:
-    """How the ripple changes if the silent servers do not do what the bounds take them to.
-
-    One that counts as running may be slicing: it was told to, or may have been by an earlier
-    leader, or never got its resume. One that counts as slicing may have lost its job in a crash.
-    """
-    silent = snapshot.silent & snapshot.draws.sliced
-    if not silent.any():
-        return []
-    least_w, told = snapshot.inventory.min_cap_w, ~(run & snapshot.running)
-    may_slice = silent & snapshot.top_run & snapshot.allocations.pausable
-    may_slice &= told | snapshot.envelope.standing.doubted
-    # A job whose stop is not known is sliced only to measure that, which is rare.
-    unmeasured_w = _unmeasured_ripple_w(snapshot, may_slice & told)
-    return [
-        _ripple_of_w(snapshot, may_slice, least_w) + unmeasured_w,
-        -_ripple_of_w(snapshot, silent & ~snapshot.top_run, least_w),
-    ]
+        self._troughs_w, peaks_w = ripple.extremes_w
+        lowest_w = np.min([self._troughs_w, *(each_w for _, each_w in self._ended)], axis=0)
+        return float((peaks_w - lowest_w).max())
 
 
 def _best_w(rises_w: Floats) -> float:

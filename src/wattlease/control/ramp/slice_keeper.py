@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.plan.balance import release_order
 from wattlease.control.plan.gaps import Ceiling, shifts
 from wattlease.control.plan.rooms import WantedRises
@@ -27,6 +27,8 @@ STOP_S = 1.0
 """A job that is still there this long after it was let stop is waited for no longer."""
 WORTH_A_SHIFT = 0.9
 """Shifts for the ripple's own sake must bring it down to this share of its size."""
+AIM_UNDER_HEDGE = 0.3
+"""Shifts aim at this share of the ripple that is allowed, so a hedge lowers their aim as much."""
 FRUITLESS_S = 1.0
 """When no shift would help, none is looked for again for this long."""
 
@@ -76,12 +78,20 @@ class SliceKeeper:
             return True, None
         if not ripple.slicing.any():
             return False, None
-        size_w = float(np.ptp(ripple.lasting.ripple_w()))
-        if size_w > ramp_limit.most_ripple_w(snapshot.inventory.site, snapshot.slices_room_w):
-            enough_w = WORTH_A_SHIFT * size_w
-            if orders := self._shift(snapshot, ripple.lasting, ripple.slicing, wanted, enough_w):
-                return True, orders
+        if orders := self._even_out(snapshot, ripple, wanted):
+            return True, orders
         return self._take_turns_to_stop(snapshot, ripple, wanted)
+
+    def _even_out(
+        self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
+    ) -> ShiftOrders | None:
+        """Shifts for a ripple that is too large. A hedge takes a part of what is allowed."""
+        pulses, hedge_w = ripple.lasting, ripple.hedge_w
+        size_w = float(np.ptp(pulses.ripple_w() + hedge_w))
+        most_w = ramp_limit.most_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
+        if size_w + np.ptp(hedge_w) <= most_w:
+            return None
+        return self._shift(snapshot, pulses, ripple, wanted, WORTH_A_SHIFT * size_w)
 
     def _take_turns_to_stop(
         self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
@@ -107,7 +117,7 @@ class SliceKeeper:
         if sizes_w.min() > most_w and (ripple.slicing & snapshot.responsive & ~stopping).any():
             left = replace(pulses, height_w=pulses.height_w.copy())
             left.height_w[row] = 0
-            if not (orders := self._shift(snapshot, left, ripple.slicing, wanted, most_w)):
+            if not (orders := self._shift(snapshot, left, ripple, wanted, most_w)):
                 return False, None
         self._let_stop(snapshot, row)
         return True, orders
@@ -123,7 +133,7 @@ class SliceKeeper:
         self,
         snapshot: SiteSnapshot,
         pulses: Pulses,
-        slicing: Mask,
+        ripple: SiteRipple,
         wanted: WantedRises,
         enough_w: float,
     ) -> ShiftOrders | None:
@@ -134,7 +144,7 @@ class SliceKeeper:
             or self._fruitless_at < now < self._fruitless_at + FRUITLESS_S
         ):
             return None
-        able = slicing & ~snapshot.top_run & snapshot.controlled
+        able = ripple.slicing & ~snapshot.top_run & snapshot.controlled
         able &= ~wanted.measuring & ~snapshot.allocations.stopping
         able &= snapshot.current & (server_table.rise_cap_w == 0) & snapshot.allocations.alone
         if (doubled := server_table.shifts.doubled(now)) is not None:
@@ -144,8 +154,9 @@ class SliceKeeper:
             spare_w[room.scope] = min(spare_w.get(room.scope, NEVER), max(room.safe_w, 0.0))
         ceilings = {x: _ceiling(snapshot, pulses, x, room_w) for x, room_w in spare_w.items()}
         aim_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
+        aim_w -= float(np.ptp(ripple.hedge_w)) * AIM_UNDER_HEDGE
         lone = able[units.heads]
-        rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()])
+        rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()], ripple.hedge_w)
         if not len(rows):
             self._fruitless_at = now
             return None

@@ -6,10 +6,9 @@ that swing down, so it claims no room until the raise that frees it, which must 
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, between, select
+from wattlease.control.arrays import Floats, between, first_of_run, select
 from wattlease.control.plan.raises import Raises, light_phase_w
 from wattlease.control.ramp.claims import Swings, chance_of_a_step
-from wattlease.control.ramp.releases import first_of_run
 from wattlease.control.ramp.strays import MEMORY_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase

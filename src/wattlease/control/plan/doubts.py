@@ -1,0 +1,75 @@
+"""The ripple of slices that the leader cannot be sure of, and how to even out the others."""
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, Mask, first_of_run
+from wattlease.control.groups import Groups
+from wattlease.control.servers.draws import Draws
+from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.slices import PERIOD_S
+
+MOST_HEDGE = 0.7
+"""Of the largest ripple that is allowed. The rest is for what shifts and releases leave uneven."""
+FINE = 0.1
+"""Of the same. Slices can be tuned finely if no server's pulse is taller than this."""
+
+
+def hedge_w(snapshot: SiteSnapshot, doubted_w: list[Floats]) -> Floats:
+    """By slot: what to add to the known ripple, to get the one that should be made even.
+
+    Nobody can tell whether silent servers slice. If the other slices are made even for one answer,
+    they are very uneven for the other, and the ramp's book must keep room for that. Half way
+    between the two, either answer needs only half as much room. `doubted_w` is from `doubts_w`.
+    """
+    half_w: Floats = sum(doubted_w, np.zeros(SLOTS)) / 2
+    if not (size_w := float(np.ptp(half_w))):
+        return half_w
+    inventory = snapshot.inventory
+    most_w = ramp_limit.most_ripple_w(inventory.site, snapshot.slices_room_w)
+    fine = float((inventory.min_cap_w - inventory.idle_w).max()) <= FINE * most_w
+    return half_w * (min(MOST_HEDGE * most_w / size_w, 1.0) * fine)
+
+
+def rippling(draws: Draws) -> Mask:
+    """The servers whose slices are known to have gaps between them, and so count in the ripple."""
+    return draws.sliced & (draws.duty + draws.stop.overrun_s / PERIOD_S < 1)
+
+
+def ripple_of_w(snapshot: SiteSnapshot, few: Mask, cap_w: Floats) -> Floats:
+    """The ripple of a few servers' slices, at a cost that does not grow with the site."""
+    if not len(at := np.flatnonzero(few)):
+        return np.zeros(SLOTS)
+    gangs = Groups(first_of_run(snapshot.units.row[at]))
+    return snapshot.draws[at].pulses(gangs, cap_w[at], few[at]).ripple_w()
+
+
+def unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
+    """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
+    draws = snapshot.draws
+    unknown = paused & (draws.duty > 0)
+    if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
+        return 0.0
+    rated = draws.as_rated
+    return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
+
+
+def doubts_w(snapshot: SiteSnapshot, run: Mask) -> list[Floats]:
+    """How the ripple changes if the silent servers do not do what the bounds take them to.
+
+    One that counts as running may be slicing: it was told to, or may have been by an earlier
+    leader, or never got its resume. One that counts as slicing may have lost its job in a crash.
+    """
+    silent = snapshot.silent & snapshot.draws.sliced
+    if not silent.any():
+        return []
+    least_w, told = snapshot.inventory.min_cap_w, ~(run & snapshot.running)
+    may_slice = silent & snapshot.top_run & snapshot.allocations.pausable
+    may_slice &= told | snapshot.envelope.standing.doubted
+    # A job whose stop is not known is sliced only to measure that, which is rare.
+    unmeasured_w = unmeasured_ripple_w(snapshot, may_slice & told)
+    return [
+        ripple_of_w(snapshot, may_slice, least_w) + unmeasured_w,
+        -ripple_of_w(snapshot, silent & ~snapshot.top_run, least_w),
+    ]
