@@ -48,3 +48,16 @@ def test_the_parts_give_the_work_and_the_timeout_of_the_whole(apart_s, lines):
     assert [(x.t_s, x.why) for x in stops] == [
         (pytest.approx(x.t_s), x.why) for x in true_lines[1:]
     ]
+
+
+def test_a_job_swings_at_the_same_moments_whenever_its_machine_was_booted():
+    genesis = SpreadSite("swing = 0.1\nswing_period_s = 6", pause="default").genesis
+
+    def power_w(up_s):
+        hardware = genesis.hardware()
+        board = Board.create(hardware.shape(["0"]), up_s, calendar_s=START)
+        plant = Plant(board, hardware, genesis.running, lambda *_: (), up_s, ["0"])
+        return [plant.step(up_s + t_s).site_w for t_s in T_S[:400].tolist()]
+
+    assert np.ptp(first_w := power_w(100.0)) > 100
+    assert power_w(100.6) == pytest.approx(first_w, abs=1)
