@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn, TypeVar
 
 import typer
 
-from wattlease.cli.terminal import Exit, Format, fail, show
+from wattlease.cli.terminal import Exit, Format, fail, show, warn
 
 if TYPE_CHECKING:
     from wattlease_lab.backends.local.run import Result
@@ -18,6 +18,11 @@ MOST_AGENTS_PER_PROCESS = 10_000
 INTERRUPTED = 130
 
 Value = TypeVar("Value")
+SLOW_SERVERS = 1000
+ONLY_FOR_SITE_FILES = "--servers needs a site file, and not a scenario"
+ServersOption = Annotated[
+    int | None, typer.Option(min=1, max=500_000, help="Scale a site file's site to this many.")
+]
 AgentsOption = Annotated[
     int | None,
     typer.Option(
@@ -71,23 +76,35 @@ def _draw(seed: int, out: Path) -> Path:
     return out / "scenario.toml"
 
 
-def read_scenario(path: Path) -> "Scenario":
+def read_scenario(path: Path, servers: int | None = None) -> "Scenario":
     """For a command that runs a single site."""
     from wattlease_lab.scenario.schema import Scenario
 
-    if not isinstance(scenario := read_site_or_fleet(path), Scenario):
+    if not isinstance(scenario := read_site_or_fleet(path, servers), Scenario):
         fail(f"{path}: this is a fleet, with [[sites]], and a single site is needed here")
     return scenario
 
 
-def read_site_or_fleet(path: Path) -> "Scenario | FleetScenario":
+def read_site_or_fleet(path: Path, servers: int | None = None) -> "Scenario | FleetScenario":
+    """From a scenario, or from a real site's file, which may be scaled to so many `servers`."""
+    from wattlease.cli.setup import load_site
     from wattlease_lab.driver.pipe import ClusterError
     from wattlease_lab.driver.support import require_supported
     from wattlease_lab.scenario.fleets import load_site_or_fleet
+    from wattlease_lab.scenario.real_sites import is_site_file, scenario_like
     from wattlease_lab.scenario.schema import ScenarioError
 
     try:
-        require_supported(scenario := load_site_or_fleet(path))
+        scenario: Scenario | FleetScenario
+        if is_site_file(path):
+            scenario = scenario_like(load_site(path), servers)
+            if servers is None and scenario.servers > SLOW_SERVERS:
+                warn(f"{scenario.servers:,} servers are slow to run. Try --servers 200.")
+        elif servers is None:
+            scenario = load_site_or_fleet(path)
+        else:
+            fail(ONLY_FOR_SITE_FILES)
+        require_supported(scenario)
     except ScenarioError as error:
         fail(str(error))
     except ClusterError as error:

@@ -8,7 +8,7 @@ import typer
 from wattlease.cli.event_terms import megawatts
 from wattlease.cli.reserve_terms import preset_named
 from wattlease.cli.terminal import Exit, Format, FormatOption, show, stack, styled, table
-from wattlease_lab.cli.drill import read_scenario, run_locally
+from wattlease_lab.cli.drill import ServersOption, read_scenario, run_locally
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -24,7 +24,7 @@ def command(
     preset_name: Annotated[str, typer.Argument(metavar="PRESET", help="See `reserve presets`.")],
     scenario_file: Annotated[
         Path,
-        typer.Argument(metavar="SCENARIO", help="The site. Its events and faults are ignored."),
+        typer.Argument(metavar="SCENARIO", help="A site file, or a scenario without its events."),
     ],
     power: Annotated[
         str | None, typer.Option(metavar="POWER", help="To book.", show_default="the whole offer")
@@ -36,6 +36,7 @@ def command(
         Path | None,
         typer.Option(help="Use real processes, not the simulator, and keep the record here."),
     ] = None,
+    servers: ServersOption = None,
     output: FormatOption = Format.TEXT,
 ) -> None:
     """Rehearse a site against a preset, and say pass or fail for each rule."""
@@ -43,7 +44,7 @@ def command(
     from wattlease_lab.scenario.rehearsal import rehearsal
 
     preset, mw = preset_named(preset_name), megawatts("--power", power)
-    scenario = rehearsal(read_scenario(scenario_file), preset, mw, faults)
+    scenario = rehearsal(read_scenario(scenario_file, servers), preset, mw, faults)
     record, findings = _drill(scenario, out) if out else _simulate(scenario)
     results = rule_results(record, preset, findings)
     show(results, output, lambda _: _render(scenario, preset, results))

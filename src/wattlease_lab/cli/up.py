@@ -8,7 +8,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.terminal import fail, warn
-from wattlease_lab.cli.drill import INTERRUPTED, AgentsOption, read_site_or_fleet, run_locally
+from wattlease_lab.cli.drill import (
+    INTERRUPTED,
+    ONLY_FOR_SITE_FILES,
+    AgentsOption,
+    ServersOption,
+    read_site_or_fleet,
+    run_locally,
+)
 
 if TYPE_CHECKING:
     from wattlease_lab.backends.local.cluster import LocalCluster, Options
@@ -23,7 +30,7 @@ _LOOK_S = 0.5
 def command(
     scenario_file: Annotated[
         Path | None,
-        typer.Argument(metavar="[SCENARIO]", help="Its site and running jobs; by default `small`."),
+        typer.Argument(metavar="[SCENARIO]", help="A scenario or a site file; by default `small`."),
     ] = None,
     real_jobs: Annotated[
         bool, typer.Option("--real-jobs", help="Start empty, and really run submitted commands.")
@@ -32,6 +39,7 @@ def command(
         bool, typer.Option("--fleet", help="Three small sites, and a fleet above them.")
     ] = False,
     logs: Annotated[Path, typer.Option(help="The folder for the logs.")] = Path("out/up"),
+    servers: ServersOption = None,
     agents_per_process: AgentsOption = None,
 ) -> None:
     """Start a local cluster on the simulated plant, and keep it open until Ctrl-C."""
@@ -40,8 +48,10 @@ def command(
 
     if fleet and scenario_file:
         fail("give a scenario or --fleet, not both: a scenario with [[sites]] starts its own fleet")
+    if servers and not scenario_file:
+        fail(ONLY_FOR_SITE_FILES)
     default = small_fleet if fleet else small_scenario
-    scenario = read_site_or_fleet(scenario_file) if scenario_file else default()
+    scenario = read_site_or_fleet(scenario_file, servers) if scenario_file else default()
     warn(f"Starting {scenario.servers:,} servers. They begin at their safe caps and ramp up.")
     try:
         run_locally(_stay_open(scenario, logs, Options(agents_per_process, real_jobs)))
