@@ -89,3 +89,10 @@ def test_a_booking_of_0_4_0_is_fixed_in_the_log_so_that_no_older_leader_deepens_
     assert site.ask(api.AmendEvent("e", 1, start=site.world.calendar(900)))["accepted"]
     site.world.run_for(1)
     assert [event.fallen_w for event in events] == [0.0] * len(events)
+
+
+def test_an_event_on_a_rack_is_not_taken_for_one_on_its_hall(monkeypatch):
+    hold_at(monkeypatch, 4)
+    trial = api.EventRequest("e", 10, 60, drop_mw=0.001, hall="0", rack="0-gpu-0")
+    problem = Simulated().ask(api.SubmitEvent(trial))
+    assert "finish the upgrade first" in problem.message and "rack" in problem.message

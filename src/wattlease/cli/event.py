@@ -19,7 +19,7 @@ from wattlease.cli.event_text import (
     render_event,
     render_preview,
 )
-from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, fresh_id, name
+from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, RackOption, fresh_id, name
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
 
 if TYPE_CHECKING:
@@ -65,6 +65,7 @@ def submit(
     baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
+    rack: RackOption = None,
     programme: ProgrammeOption = None,
     mandatory: Mandatory = False,
     id: IdOption = None,
@@ -76,7 +77,7 @@ def submit(
 
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
     request = terms.request(
-        fresh_id("event") if id is None else name("--id", id), hall, programme, mandatory
+        fresh_id("event") if id is None else name("--id", id), hall, programme, mandatory, rack
     )
     with connect(config, undecided=_may_have_been("accepted", request.id)) as client:
         if id is None and at is None:
@@ -115,6 +116,7 @@ def preview(
     baseline: Baseline = None,
     at: At = None,
     hall: HallOption = None,
+    rack: RackOption = None,
     programme: ProgrammeOption = None,
     mandatory: Mandatory = False,
     output: FormatOption = Format.TEXT,
@@ -122,7 +124,7 @@ def preview(
 ) -> None:
     """Show whether an event would be accepted (else exit 3), and its cost. Books nothing."""
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
-    request = terms.request(fresh_id("preview"), hall, programme, mandatory)
+    request = terms.request(fresh_id("preview"), hall, programme, mandatory, rack)
     with connect(config) as client:
         answer = client.preview_event(request)
     show(answer, output, partial(render_preview, request))

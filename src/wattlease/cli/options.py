@@ -11,6 +11,9 @@ import typer
 from wattlease.cli.terminal import fail
 from wattlease.config import quantities
 
+RackOption = Annotated[
+    str | None, typer.Option("--rack", help="One rack of that hall, as a trial.")
+]
 HallOption = Annotated[str | None, typer.Option("--hall", help="One hall, not the whole site.")]
 ProgrammeOption = Annotated[
     str | None,

@@ -53,3 +53,7 @@ def wall_clock(at: datetime) -> str:
 
 def counts(by_name: dict[str, int]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in by_name.items() if count) or "none"
+
+
+def place(hall: str | None, rack: str | None) -> str | None:
+    return f"rack {rack} of {hall}" if rack else hall

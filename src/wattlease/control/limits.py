@@ -61,6 +61,13 @@ class Limit:
     """False for the copy through which the governor pursues `ordered_w`."""
     moving: bool = False
     """It is of a standing limit, so no event has its id, and it may be replaced at any time."""
+    rack_hall: int | None = None
+    """If its scope is a rack: the hall in which that lies."""
+
+    @property
+    def outer(self) -> int:
+        """Its scope, or the hall of its rack. Arrays by scope have no place for racks."""
+        return self.scope if self.rack_hall is None else self.rack_hall
 
     @property
     def kind(self) -> PromiseKind:
@@ -90,10 +97,10 @@ class Limit:
         return self.id, self.revision, self.part
 
     def covers(self, hall: int) -> bool:
-        return self.scope in (WHOLE_SITE, hall)
+        return self.outer in (WHOLE_SITE, hall)
 
     def meets(self, scope: int) -> bool:
-        """Whether it has servers in common with a scope."""
+        """Whether it has servers in common with the site or a hall."""
         return scope == WHOLE_SITE or self.covers(scope)
 
 

@@ -41,6 +41,8 @@ def _check_supported(request: api.Request) -> None:
         raise ProblemError(
             "invalid", "a fleet sells to one programme: name none, or ask one of its sites"
         )
+    if isinstance(terms, api.EventRequest | api.GetOffer) and terms.rack:
+        raise ProblemError("invalid", "a fleet has no racks: ask one of its sites")
     if isinstance(terms, api.EventRequest) and terms.mandatory:
         raise ProblemError("invalid", "a fleet takes no mandatory orders: send one to each site")
 

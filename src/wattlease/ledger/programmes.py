@@ -50,6 +50,7 @@ class OtherProgrammes:
             for event in events
             if (programme := programme_of(event)) not in shared
             and event.target_w is not None
+            and not (request.rack or event.request.rack)
             and (request.hall is None or event.request.hall in (None, request.hall))
             and (drop_w := sold_w(event))
         ]

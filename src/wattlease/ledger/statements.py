@@ -37,6 +37,7 @@ def history(request: api.GetHistory, state: State) -> list[HourView]:
 def statement(request: api.GetStatement, site: str, state: State, at: datetime) -> Statement:
     since, until = _edges(request)
     asked = [event for event in state.events.values() if since <= event.due < min(until, at)]
+    asked = [event for event in asked if not event.request.rack]  # Those are sold to nobody.
     accepted = sorted((x for x in asked if x.target_w is not None), key=lambda x: x.due)
     events, hours = [*map(_stated, accepted)], _between(state.hours, since, until)
     available_s = _available_s(hours, state.reserves, since, until)

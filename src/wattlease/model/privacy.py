@@ -38,6 +38,7 @@ FOR_THE_GRID = frozenset(
         *(
             "site",
             "hall",
+            "rack",
             "HallView.name",
             "RackView.name",
             "controlled",

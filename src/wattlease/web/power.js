@@ -41,6 +41,7 @@ export class PowerPanel {
       (event) =>
         !neverOpened(event) &&
         (event.request.hall ?? "") === scope() &&
+        !event.request.rack &&
         seconds(event.end) > from &&
         seconds(event.start) < to,
     );

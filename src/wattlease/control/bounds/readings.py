@@ -1,6 +1,6 @@
 """The bounds at the moment of a view, as fresh readings narrow them. Verdicts rest on these."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -28,11 +28,14 @@ class Witnessed(NamedTuple):
     high_w: Floats
 
 
-def witnessed(view: SiteSnapshot, limited: Collection[int]) -> Witnessed:
-    """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple."""
+def witnessed(view: SiteSnapshot, limited: Collection[int], racks: Sequence[int] = ()) -> Witnessed:
+    """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple.
+
+    With `racks`, it is of those and not of the halls and the site.
+    """
     read, ordered = bound(view, AsRead(limited), view.now), confirmed(view, view.now)
     rows = []
-    for scope in (*range(view.inventory.halls), WHOLE_SITE):
+    for scope in racks or (*range(view.inventory.halls), WHOLE_SITE):
         its = read[scope]
         high_w = its.high_w
         if scope in limited:
@@ -54,12 +57,22 @@ def _by_orders_w(view: SiteSnapshot, ordered: Bound, scope: int, read_w: float) 
 def unmeasured_scopes(view: SiteSnapshot) -> Mask:
     """By scope: too few of its servers have just been read, or are known to be off or booting."""
     inventory, envelope = view.inventory, view.envelope
-    known = freshly_heard(view) | view.off | view.allocations.asleep
-    too_few = inventory.by_scope(known) < LEAST_READ * inventory.sizes
+    too_few = inventory.by_scope(_known(view)) < LEAST_READ * inventory.sizes
     if not envelope.server_table.switches.any_read and envelope.dark.any():
         # One that the last leader kept off may have booted during the failover.
         too_few |= inventory.by_scope(envelope.dark) > 0
     return too_few
+
+
+def is_measured(view: SiteSnapshot, rack: int) -> bool:
+    """The opposite, for one rack."""
+    envelope, inside = view.envelope, view.inventory.within(rack)
+    may_have_booted = envelope.dark[inside].any() and not envelope.server_table.switches.any_read
+    return bool(_known(view)[inside].mean() >= LEAST_READ) and not may_have_booted
+
+
+def _known(view: SiteSnapshot) -> Mask:
+    return freshly_heard(view) | view.off | view.allocations.asleep
 
 
 class AsRead(NamedTuple):

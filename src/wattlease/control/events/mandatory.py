@@ -37,7 +37,7 @@ def promise_firm_part(event: EventRecord, snapshot: SiteSnapshot) -> None:
     request, ended_w = event.request, event.fallen_w or 0.0
     counted_w = ended_w if request.drop_mw else 0.0  # `owed_w` takes this off a target again.
     ordered_w = max(request.target_w(event.baseline_w) - event.stacked_w - counted_w, LEAST_W)
-    firm_w = most_w(snapshot, snapshot.inventory.scope(request.hall))
+    firm_w = most_w(snapshot, snapshot.inventory.scope_of(request))
     if event.feasible_w:
         firm_w = event.baseline_w - ended_w - event.stacked_w - event.feasible_w
     event.target_w = max(firm_w, ordered_w) + counted_w

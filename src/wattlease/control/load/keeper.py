@@ -50,6 +50,11 @@ class LoadKeeper:
         unread_w -= self._inventory.checkpoint_w * (snapshot.phase == Phase.SAVING.value)
         return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
 
+    def as_read_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
+        """By server: its mean draw when it was last free, or its draw now if that was not seen."""
+        table = self._following(snapshot, held)
+        return np.where(table.read, self._inventory.idle_w + table.load_w, snapshot.estimate_w)
+
     def beyond_idle_w(self, servers: Ints) -> Floats | float:
         return 0.0 if self._table is None else self._table.load_w[servers]
 

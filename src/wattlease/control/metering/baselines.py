@@ -6,9 +6,10 @@ from math import sqrt
 from wattlease.control.arrays import NEVER
 from wattlease.control.limits import BASELINE_S
 from wattlease.control.load.keeper import LoadKeeper
-from wattlease.control.metering.doubts import explained_w, scope_doubts_w
+from wattlease.control.metering.doubts import explained_w, scope_doubts_w, server_doubts_w
 from wattlease.control.metering.free_spans import FreeMean
 from wattlease.control.metering.history import History
+from wattlease.control.metering.racks import rack_baseline_w
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -32,6 +33,8 @@ class Baselines:
 
     def power_w(self, snapshot: SiteSnapshot, scope: int, before_s: float = NEVER) -> float:
         """Its baseline. With no free second on record, its load or its power stands in."""
+        if snapshot.inventory.scopes.is_rack(scope):
+            return rack_baseline_w(snapshot, scope, self.loads, self.history.held)
         if mean := self.history.free[scope].mean(before_s):
             return mean.power_w
         beyond_w = snapshot.overhead_w * (scope == WHOLE_SITE)
@@ -45,16 +48,22 @@ class Baselines:
         self, snapshot: SiteSnapshot, scope: int, baseline_w: float, before_s: float = NEVER
     ) -> tuple[float, float] | None:
         """The least and the most that its baseline can truly be. None if every server was read."""
-        mean = self.history.free[scope].mean(before_s)
-        under_w, over_w = (
-            (mean.under_w, mean.over_w) if mean else scope_doubts_w(snapshot)[:, scope].tolist()
-        )
+        if snapshot.inventory.scopes.is_rack(scope):
+            under_w, over_w = (
+                snapshot.inventory.total(x, scope) for x in server_doubts_w(snapshot)
+            )
+        elif mean := self.history.free[scope].mean(before_s):
+            under_w, over_w = mean.under_w, mean.over_w
+        else:
+            under_w, over_w = scope_doubts_w(snapshot)[:, scope].tolist()
         if under_w + over_w <= EXACT * baseline_w:
             return None
         return max(baseline_w - under_w, 0.0), baseline_w + over_w
 
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""
+        if snapshot.inventory.scopes.is_rack(scope):
+            return 0.0
         mean = self.history.free[scope].mean(at_s)
         if mean is None or not self.predates_a_hold(scope, at_s):
             return 0.0

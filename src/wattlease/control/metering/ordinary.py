@@ -52,7 +52,7 @@ class OrdinaryHalls:
 
 def covered(limits: list[Limit], history: History) -> Mask:
     """The halls to which any of these limits applies."""
-    scopes = {limit.scope for limit in limits}
+    scopes = {limit.outer for limit in limits}
     return np.array([bool({hall, WHOLE_SITE} & scopes) for hall in range(len(history.held))])
 
 

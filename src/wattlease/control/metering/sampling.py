@@ -8,6 +8,7 @@ from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.bounds.readings import unmeasured_scopes, witnessed
 from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.outage import run_down_w
+from wattlease.control.metering.racks import rack_seconds
 from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE
@@ -55,7 +56,9 @@ class Sampler:
             low_w.tolist(),
             high_w.tolist(),
         )
-        sample = Second(self.clock.seconds(now), *columns)
+        sample = Second(
+            self.clock.seconds(now), *columns, racks=rack_seconds(snapshot, self.commitments)
+        )
         due = (limit.due for limit in begun if limit.scope == WHOLE_SITE and limit.due <= now)
         self.site_meter.correct(sample, now, max(due, default=NEVER))
         return sample

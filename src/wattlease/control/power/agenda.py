@@ -276,7 +276,7 @@ class Agenda:
         return limit.due - self.lead_s - PARK_FINISH_S
 
     def _place(self, finder: SlotFinder, need: Need, draft: Limit | None = None) -> Slot:
-        scope = need.limit.scope
+        scope = need.limit.outer
         if scope not in self._paused and need.count:
             pausing = [x for x in self.limits if x.meets(scope) and not self._gentle(x)]
             bands = (band for band in self._band_layers if band.limit.meets(scope))

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import TypeVar
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.bands import Band
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
@@ -28,8 +27,6 @@ from wattlease.replication.clock import CalendarClock
 _CARRIED = ("cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `ServerTable`: what a successor would soon know too."""
-
-Scoped = TypeVar("Scoped", Limit, Band)
 
 
 def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) -> Agenda:
@@ -49,8 +46,8 @@ def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) 
     if was.kept_on is not None:
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
-    limits = [_rescoped(x, old, snapshot.inventory) for x in present.limits]
-    bands = tuple(_rescoped(x, old, snapshot.inventory) for x in present.standby.bands)
+    limits = [_rescoped(x, seen.inventory.scopes, snapshot.inventory) for x in present.limits]
+    bands = tuple(_rescoped_band(x, old, snapshot.inventory) for x in present.standby.bands)
     return present.under(floor_cache).of(limits).standing(present.standby._replace(bands=bands))
 
 
@@ -89,6 +86,12 @@ def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arri
     ]
 
 
-def _rescoped(limit: Scoped, old: Site, inventory: Inventory) -> Scoped:
+def _rescoped(limit: Limit, old: Scopes, inventory: Inventory) -> Limit:
+    hall, rack = old.names(limit.scope)
+    rack_hall = None if rack is None else inventory.scope(hall)
+    return replace(limit, scope=inventory.scopes.named(hall, rack), rack_hall=rack_hall)
+
+
+def _rescoped_band(limit: Band, old: Site, inventory: Inventory) -> Band:
     scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
     return replace(limit, scope=scope)

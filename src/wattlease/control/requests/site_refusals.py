@@ -22,6 +22,15 @@ def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
     for title, hall in ledger.halls_promised():
         if hall not in diff.new.halls:
             refusals.append(f"{title} is for hall {hall!r}, which would go")
+    for place, name in ledger.racks_promised().items():
+        old, new = (
+            {x.name for x in site.servers if (x.hall, x.rack) == place}
+            for site in (diff.old, diff.new)
+        )
+        if old != new:
+            refusals.append(
+                f"no server can join or leave rack {place[1]!r} until event {name!r} is over"
+            )
     return refusals
 
 

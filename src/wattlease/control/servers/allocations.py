@@ -95,6 +95,9 @@ class Allocations(JobColumns):
         for title, hall in self.ledger.halls_promised():
             if hall not in self.inventory.hall_index:
                 misfits.append(f"{title} uses hall {hall!r}")
+        for place, name in self.ledger.racks_promised().items():
+            if place not in self.inventory.scopes.racks:
+                misfits.append(f"event {name!r} uses rack {place[1]!r}")
         if misfits:
             raise ValueError(
                 f"{misfits[0]}, which the site file no longer lists: put it back until that is over"

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
+from wattlease.model.api import EventRequest, GetOffer
 from wattlease.model.rollout import ControlZone
 from wattlease.model.site import SILENT_SHARE, Site
 
@@ -95,6 +96,9 @@ class Inventory:
 
     def scope(self, hall: str | None) -> int:
         return self.scopes.named(hall)
+
+    def scope_of(self, request: EventRequest | GetOffer) -> int:
+        return self.scopes.named(request.hall, request.rack or None)
 
     def within(self, scope: int) -> Mask:
         return self.scopes.within(scope)

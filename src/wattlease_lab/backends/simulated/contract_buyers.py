@@ -81,13 +81,13 @@ class ContractBuyers:
         return "pending" in verdicts
 
     async def _sell(self, name: str, terms: SaleTerms) -> None:
-        call = self._clients.call
+        call, (hall, rack) = self._clients.call, terms.rack or (self._hall, None)
         await self.time.until(terms.at_s - 0.5)
-        offer = view_of(await call(api.GetOffer(self._hall, indicative=True)), Offer)
+        offer = view_of(await call(api.GetOffer(hall, indicative=True, rack=rack)), Offer)
         firm_mw = next(firm.firm_mw for firm in offer.firm if firm.deadline_s == PAUSING_S)
         await self.time.until(terms.at_s)
         window = terms.deadline_s, terms.hold_s, terms.drop_mw, terms.limit_mw
-        request = api.EventRequest(name, *window, self.time.calendar(terms.at_s), self._hall)
+        request = api.EventRequest(name, *window, self.time.calendar(terms.at_s), hall, rack=rack)
         request = replace(request, programme=terms.programme, mandatory=terms.mandatory)
         if isinstance(outcome := await call(api.SubmitEvent(request)), Problem):
             self.errors.append(f"{name} got an error: {outcome.message}")

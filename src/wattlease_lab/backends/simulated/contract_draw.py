@@ -19,6 +19,7 @@ from wattlease_lab.backends.simulated.plan import (
 )
 from wattlease_lab.backends.simulated.reserve_draw import KEPT, SIM_FAULTS
 from wattlease_lab.backends.simulated.variations import VARIATIONS, end_s
+from wattlease_lab.scenario.genesis import site_of
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import Scenario, ScenarioEvent, ScenarioFault
 
@@ -31,7 +32,12 @@ JUDGING_S = 0.3
 PROGRAMMES = None, "a", "b"
 
 
-def draw_contracts(seed: int) -> SimPlan:
+def draw_racks(seed: int) -> SimPlan:
+    """Events on single racks, among some for a hall or the site."""
+    return draw_contracts(seed, on_racks=True)
+
+
+def draw_contracts(seed: int, on_racks: bool = False) -> SimPlan:
     """Three in five stay inside the fault budget, and so must deliver."""
     rng = Random(f"{seed} contracts")
     wild = rng.random() < 0.4
@@ -46,6 +52,12 @@ def draw_contracts(seed: int) -> SimPlan:
         _sale(rng, load_mw, busiest_s) for _ in range(rng.randint(0 if schedules else 2, 3))
     )
     contracts = Contracts(sales, schedules, hall)
+    if on_racks:
+        layout = replace(plan.scenario.site, rack_size=rng.choice((2, 4, 8, 20)))
+        plan = replace(plan, scenario=replace(plan.scenario, site=layout))
+        trials = (_trial(rng, plan.scenario) for _ in range(rng.randint(2, 4)))
+        others = (_sale(rng, load_mw, FIRST_S) for _ in range(rng.choice((0, 0, 1, 2))))
+        contracts = Contracts((*trials, *others), (), hall)
     moments = tuple(_moments(contracts))
     # The stand-ins let faults be timed, and the run's length be found, as for a scenario's events.
     scenario = replace(plan.scenario, events=moments)
@@ -69,6 +81,14 @@ def _sale(rng: Random, load_mw: float, busiest_s: float) -> SaleTerms:
     if rng.random() < 0.5:
         return replace(sale, mandatory=True, drop_mw=drop_mw)
     return replace(sale, mandatory=True, limit_mw=load_mw - drop_mw)
+
+
+def _trial(rng: Random, scenario: Scenario) -> SaleTerms:
+    site = site_of(scenario)
+    chosen = rng.choice(site.servers)
+    servers = sum(server.rack == chosen.rack for server in site.servers)
+    sale = _sale(rng, servers * site.type_named[chosen.type].min_cap_w / 1e6, FIRST_S + 15)
+    return replace(sale, programme=None, rack=(chosen.hall, chosen.rack))
 
 
 def _schedule(rng: Random, load_mw: float) -> ScheduleTerms:

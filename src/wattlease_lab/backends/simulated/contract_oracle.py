@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from wattlease.model.rollout import Rack
 from wattlease.model.schedule_views import BookedInterval
 from wattlease.model.views import Verdict
 from wattlease_lab.backends.simulated.contract_buyers import (
@@ -17,13 +18,17 @@ from wattlease_lab.backends.simulated.contract_buyers import (
     Sale,
     ScheduleExchange,
 )
+from wattlease_lab.backends.simulated.rack_meter import RackMeter
 from wattlease_lab.backends.simulated.windows import VISIBLE_S, longest_s
+from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, Floats, MeterTrace, StatusRead
 
 TAKES_EFFECT_S = 24.0, 25.0
 """By the manual, a revision takes effect between these times after it arrives."""
+RACK_ERROR = 0.03
+"""Of a rack's baseline. It may rest on one meter, whose bias and noise nothing averages out."""
 SAME_S, SAME_MW = 1e-3, 1e-7
 
 
@@ -35,6 +40,7 @@ class _Promise(NamedTuple):
     baseline_mw: float = 0.0
     drop_mw: float | None = None
     programme: str | None = None
+    rack: Rack | None = None
 
 
 def without_contracts(record: DrillRecord) -> DrillRecord:
@@ -52,7 +58,14 @@ def without_contracts(record: DrillRecord) -> DrillRecord:
 
 
 class ContractOracle:
-    def __init__(self, buyers: ContractBuyers, meter: MeterTrace, meter_error: float) -> None:
+    def __init__(
+        self,
+        buyers: ContractBuyers,
+        meter: MeterTrace,
+        meter_error: float,
+        racks: RackMeter | None = None,
+    ) -> None:
+        self._racks = racks
         self._buyers, self._meter, self._error = buyers, meter, meter_error
         self._time_of = buyers.time.time_of
 
@@ -62,6 +75,7 @@ class ContractOracle:
             if sale.answer.result == "accepted":
                 promises.append(_promise_of(sale))
                 yield from self._check_sale(sale, promises[-1])
+                yield from self._check_rack_baseline(sale) if within_budget else ()
             elif sale.terms.mandatory:
                 yield Finding("refusal", f"{sale.answer.id}: a mandatory order was refused")
         for schedule in buyers.schedules:
@@ -83,12 +97,24 @@ class ContractOracle:
         if answer.ordered_mw is not None and "no lower than" not in (answer.reason or ""):
             from_s, level_mw = sale.due_s + PAUSING_S, max(asked.level_mw, sale.floor_mw)
             all_given = _Promise(f"{answer.id}, beyond its firm part", from_s, sale.end_s, level_mw)
-            yield from self._check_power(all_given)
+            yield from self._check_power(all_given._replace(rack=terms.rack))
         if view := sale.last_view:
             judged = asked if view.verdict == "kept" else promise
             yield from self._check_verdict(
                 judged._replace(to_s=self._time_of(view.end)), view.verdict
             )
+
+    def _check_rack_baseline(self, sale: Sale) -> Iterator[Finding]:
+        """It is of when the rack was last free, so no more than it has truly drawn at some time."""
+        answer, rack, at_s = sale.answer, sale.terms.rack, sale.terms.at_s
+        if not (rack and self._racks):
+            return
+        t_s, true_w = self._racks.between(rack, 0.0, at_s + sale.terms.deadline_s)
+        least_mw, most_mw = true_w[t_s > at_s - BASELINE_S].min() / 1e6, true_w.max() / 1e6
+        low_mw, high_mw = answer.baseline_range_mw or (answer.baseline_mw,) * 2
+        if low_mw > most_mw * (1 + RACK_ERROR) or high_mw < least_mw * (1 - RACK_ERROR):
+            truth = f"it drew from {least_mw:.4g} to {most_mw:.4g} MW"
+            yield Finding("target", f"{answer.id}: its baseline is {low_mw:.4g} MW, but {truth}")
 
     def _promises_of(self, schedule: BoughtSchedule) -> Iterator[_Promise]:
         """Each revision is owed from when it must have taken effect, until the next one may."""
@@ -146,6 +172,9 @@ class ContractOracle:
 
     def _shares(self, promise: _Promise) -> tuple[Floats, Floats]:
         """The times of its samples, and the true power as a share of its level."""
+        if promise.rack and self._racks:
+            t_s, power_w = self._racks.between(promise.rack, promise.from_s, promise.to_s)
+            return t_s, power_w / (promise.level_mw * 1e6)
         window = self._meter.between(promise.from_s, promise.to_s)
         return window.t_s, window.power_w(self._buyers.contracts.hall) / (promise.level_mw * 1e6)
 
@@ -174,6 +203,8 @@ class ContractOracle:
 def _promise_of(sale: Sale) -> _Promise:
     answer, terms = sale.answer, sale.terms
     level_mw = (answer.target_mw or 0.0) - answer.fallen_mw
+    if terms.rack:
+        return _Promise(answer.id, sale.due_s, sale.end_s, level_mw, rack=terms.rack)
     sold_mw = terms.drop_mw if answer.ordered_mw is None else None
     return _Promise(
         answer.id, sale.due_s, sale.end_s, level_mw, answer.baseline_mw, sold_mw, terms.programme

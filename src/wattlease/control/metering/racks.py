@@ -1,0 +1,45 @@
+"""Metering a rack, for an event that is tried on it.
+
+A site has thousands of racks, so none has a record of its power until it has an event. Its baseline
+therefore comes from the table of loads, which has every server's recent mean.
+"""
+
+from datetime import timedelta
+
+import numpy as np
+
+from wattlease.control.arrays import NEVER, Mask
+from wattlease.control.bounds.readings import is_measured, witnessed
+from wattlease.control.limits import BASELINE_S
+from wattlease.control.load.keeper import LoadKeeper
+from wattlease.control.metering.history import ScopeSecond
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.servers.snapshot import SiteSnapshot
+
+
+def rack_baseline_w(snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask) -> float:
+    """Only an event's holding down is thought away, and not a lapsed lease's, for example."""
+    inventory = snapshot.inventory
+    free = snapshot.run & (snapshot.cap_w + 1 > snapshot.free_high_w)
+    counted = snapshot.controlled & snapshot.staying & (free | held[inventory.hall])
+    each_w = np.where(counted, loads.as_read_w(snapshot, held), snapshot.estimate_w)
+    return inventory.total(each_w, scope)
+
+
+def rack_seconds(snapshot: SiteSnapshot, commitments: Commitments) -> dict[str, ScopeSecond]:
+    """By id: a sample for each event on a rack whose trace may have begun."""
+    if not (events := commitments.on_racks()):
+        return {}
+    ahead = timedelta(seconds=commitments.lead_s + 2 * BASELINE_S)
+    near = (x.request for x in events if x.start < commitments.clock.calendar(snapshot.now) + ahead)
+    if not (scope_of := {x.id: snapshot.inventory.scope_of(x) for x in near}):
+        return {}
+    scopes = sorted(set(scope_of.values()))
+    # A rack's jobs may be sliced for its hall or for the site too, so its ripple always counts.
+    bounds_w = np.transpose(witnessed(snapshot, scopes, scopes)).tolist()
+    estimated_w, samples = snapshot.estimate_w * ~snapshot.envelope.metered, {}
+    for scope, (low_w, power_w, high_w) in zip(scopes, bounds_w, strict=True):
+        high_w = high_w if is_measured(snapshot, scope) else NEVER
+        unread_w = snapshot.inventory.total(estimated_w, scope)
+        samples[scope] = ScopeSecond(power_w, unread_w, low_w, high_w)
+    return {name: samples[scope] for name, scope in scope_of.items()}
