@@ -25,6 +25,7 @@ from wattlease.adapters.slurm.rules import JobRules, slurm_settings
 from wattlease.config.sitefile.document import SiteFileError
 from wattlease.config.sitefile.hosts import expand
 from wattlease.control.arrays import Floats, Ints
+from wattlease.model.jobs import MOST_WEIGHT
 from wattlease.model.names import check_label, composed
 from wattlease.model.site import Site
 from wattlease.model.teams import DEFAULT_TEAM
@@ -32,6 +33,7 @@ from wattlease.sizing.job_file import FREE_TEXT, HEADINGS, JobSheet, open_sheet
 from wattlease.sizing.job_times import elapsed_s, moment_s
 
 NO_NODES = "None assigned"
+NOT_COUNTED = ": steps, with ids such as 12.0, and rows with no start do not count"
 REMEMBERED = 1 << 16
 """So many lists of servers, and so many sets of terms, are each worked out only once."""
 MOST_READINGS = 500
@@ -92,7 +94,7 @@ def read_history(path: Path, file: BinaryIO, site: Site, zone: tzinfo) -> JobHis
     unknown = tuple(sorted(reader.unknown_servers))
     if not len(history.start_s):
         but = f" on the site's servers: the site file has no {unknown[0]!r}" if unknown else ""
-        raise SiteFileError(path, None, f"has no job that ran{but}")
+        raise SiteFileError(path, None, f"has no job that ran{but or NOT_COUNTED}")
     return replace(history, unknown_servers=unknown)
 
 
@@ -169,9 +171,7 @@ class _RowReader:
         if end_s <= start_s or not (place := self._servers(names, servers)):
             return None
         submit_s = moment_s(submit, self._zone) or start_s
-        if not (cpus := cpus or "1").isdecimal() and cpus[-1] not in "KM":
-            raise ValueError(f"{cpus[:80]!r} is not a number of CPUs")
-        return _PastJob(submit_s, start_s, end_s, place, _count(cpus), self._terms(*terms))
+        return _PastJob(submit_s, start_s, end_s, place, _cpus(cpus), self._terms(*terms))
 
     def _end_s(self, start: str, start_s: float, end: str, elapsed: str) -> float:
         if (end_s := moment_s(end, self._zone)) is None:
@@ -213,15 +213,23 @@ class _RowReader:
         team = DEFAULT_TEAM if team in ("", NO_ACCOUNT) else composed(team)
         check_label("team", team)
         queued = QueueEntry("", "", "RUNNING", partitions=(partition,), qos=qos, comment=comment)
-        given = {"workload": workload, "pause": pause.lower(), "weight": weight}
-        stated = msgspec.convert({k: v for k, v in given.items() if v}, Rule, strict=False)
-        size_gb = msgspec.convert(checkpoint_gb, float, strict=False) if checkpoint_gb else None
-        if size_gb is not None and not 0 <= size_gb < inf:
-            raise ValueError(f"{checkpoint_gb!r} is not a checkpoint's size in gigabytes")
+        given = {"workload": workload or None, "pause": pause.lower() or None}
+        stated = msgspec.convert(given | {"weight": _number("weight", weight)}, Rule)
+        size_gb = _number("checkpoint_gb", checkpoint_gb)
         return PastTerms(team, self._rules.rule(queued).under(stated.checked(self._site)), size_gb)
 
 
-def _count(text: str) -> int:
+def _number(column: str, text: str) -> float | None:
+    if not text:
+        return None
+    with suppress(ValueError):
+        if 0 <= (number := float(text)) <= MOST_WEIGHT:
+            return number
+    raise ValueError(f"{column}: {text[:80]!r} is not a plain number like 1200.5")
+
+
+@lru_cache(REMEMBERED)
+def _cpus(text: str) -> int:
     """`sacct` may write 2048 as `2K`."""
-    scale = {"K": 1 << 10, "M": 1 << 20}.get(text[-1])
-    return round(float(text[:-1]) * scale) if scale else int(text[:9])
+    scale = {"K": 1 << 10, "M": 1 << 20}.get(text[-1:], 1)
+    return round((_number("NCPUS", text[:-1] if scale > 1 else text) or 1) * scale)
