@@ -79,8 +79,6 @@ class Plan:
             self.all = self.install("all", ".venv/all", "installed-all")
             apt = ["apt-get", "install", "-y", "-qq", "--no-install-recommends", *PACKAGES]
             self.all.installs += (Task("install/debian", apt, FIRST, isolated=False),)
-            kubernetes = ["make", ".venv/kubernetes/installed"]
-            self.all.installs += (Task("install/kubernetes", kubernetes, FIRST, isolated=False),)
         yield from {*self.quick.installs, *self.all.installs}
         yield self.collect("newest", self.quick, self.newest_tasks)
         if self.wants("lint"):
