@@ -171,6 +171,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [device-faults](device-faults.md): one boundary for drivers' faults, hung chips, and relays' names.
 - [shared-servers](shared-servers.md): a job for each shared server, amended as its tenants change.
 - [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
+- [slow-failures](slow-failures.md): a job that always fails, a `save` that strands its peers, and an agent whose disk is dead.
 - [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.

@@ -22,7 +22,7 @@ The first version wrote empty orders there. A second reader showed that a gang t
 **Cost.** None in offers. The spare marker and the slicer's stand-in thread are gone; the move and the links are longer. The first version left the guard unable to pause a rank of format 4 on a dead disk, which 0.4.0 could.
 So the agent keeps a copy of such a rank ready in memory, and the guard puts it in force once the disk has failed for three turns. Until then that rank's slices can hang with the disk, for some 6 s where 0.4.0 lost 0.5. A job must be able to reach the watchdog's folder, and is refused at its start if it needs orders and cannot.
 
-A paused job still stays paused on a dead disk, since the agent reads the job's status and exit code there. That costs time only.
+A paused job still stays paused on a dead disk, since the agent reads the job's status and exit code there. That costs time only, and was [mended later](slow-failures.md#a-dead-or-hung-state-disk).
 
 ## An agent that keeps restarting
 

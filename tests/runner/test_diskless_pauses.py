@@ -309,3 +309,9 @@ def is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use):
 
 def test_a_read_only_disk_stops_no_pause_of_an_older_job_after_the_upgrade(yard, monkeypatch):
     assert is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use=5)
+
+
+def test_before_the_upgrade_is_finished_such_a_job_is_not_called_paused(yard, monkeypatch):
+    """It looks for its pause only on the disk, so the leader must take the power elsewhere."""
+    assert not is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use=4)
+    assert not scan(yard.runners[0]).paused and advances(yard.runners[0])

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,9 +16,17 @@ from wattlease.system.files import write_private
 class AssignmentFile:
     """It may be lost or old, since the first lease brings the assignment again."""
 
-    def __init__(self, state: Path, follow: Callable[[ServerType], None] = lambda _: None) -> None:
-        """`follow` is told the server's type, whenever an assignment is read or written."""
-        self._follow = follow
+    def __init__(
+        self,
+        state: Path,
+        follow: Callable[[ServerType], None] = lambda _: None,
+        on_disk: Callable[[Callable[[], None]], None] = lambda write: write(),
+    ) -> None:
+        """`follow` is told the server's type, whenever an assignment is read or written.
+
+        `on_disk` makes each write, and may give up waiting for a disk that has hung.
+        """
+        self._follow, self._on_disk = follow, on_disk
         self._path = state / "assignment.json"
         self._release = state / "release.json"
         self._uncommitted = state / "uncommitted"
@@ -32,6 +41,9 @@ class AssignmentFile:
 
     def write(self, assignment: Assignment) -> None:
         self._follow(assignment.kind)
+        self._on_disk(partial(self._write, assignment))
+
+    def _write(self, assignment: Assignment) -> None:
         with suppress(OSError, ValueError):
             if assignment == self._kept():
                 return
@@ -42,6 +54,9 @@ class AssignmentFile:
         return msgspec.json.decode(self._path.read_bytes(), type=Assignment)
 
     def write_terms(self, committed: bool, release_s: float) -> None:
+        self._on_disk(partial(self._write_terms, committed, release_s))
+
+    def _write_terms(self, committed: bool, release_s: float) -> None:
         """A commitment is noted by removing a file, which works on a full disk."""
         with suppress(OSError):
             if committed:

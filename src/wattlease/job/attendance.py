@@ -23,6 +23,7 @@ from wattlease.job.mailbox import (
     say,
 )
 from wattlease.job.seats import Seat, local_place
+from wattlease.job.stuck_saves import STUCK_S, STUCK_VARIABLE, ending_if_stuck
 
 POLL_S = 0.05
 ORPHANED_HOLD_S = 60.0
@@ -70,6 +71,7 @@ class GangMember:
         self.links = LinkRules(environment)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
+        self._stuck_s = float(environment.get(STUCK_VARIABLE, STUCK_S))
         local_rank, local_size = place = local_place(environment)
         self._seat = Seat(self.mailbox.outbox, place)
         self._speaks = local_rank == 0
@@ -196,13 +198,16 @@ class GangMember:
     def fail(self, number: int, cause: str) -> None:
         """Answer an order to save with "no"."""
         self._attempted, self._unmoved = number, False  # There is nothing to hold for.
-        cause = cause[:MAX_CAUSE].encode(errors="replace").decode()  # It may name any file.
-        self.status = replace(self.status, failed=number, cause=cause)
         if self._speaks:
             shutil.rmtree(self.mailbox.checkpoint(number), ignore_errors=True)
-        self.report(waiting=False)
+        self._report_failure(number, cause)
         if cause:
-            say(f"checkpoint-{number} failed: {cause}")
+            say(f"checkpoint-{number} failed: {self.status.cause}")
+
+    def _report_failure(self, number: int, cause: str) -> None:
+        cause = cause[:MAX_CAUSE].encode(errors="replace").decode()  # It may name any file.
+        self.status = replace(self.status, failed=number, cause=cause)
+        self.report(waiting=False)
 
     def discard_checkpoints(self, before: int) -> None:
         """An attempt that was given up while it was being written is still in the outbox."""
@@ -215,7 +220,8 @@ class GangMember:
         self.discard_checkpoints(before=number)
         self._attempted, self._unmoved, self._orders_written = number, True, self._orders_time()
         cause = _failure(partial(_write, folder, save))
-        failed = self.on_any_rank(bool(cause))
+        with ending_if_stuck(cause, partial(self._report_failure, number, cause), self._stuck_s):
+            failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
             cause = cause or _failure(partial(hard_links.detach, folder))

@@ -13,6 +13,7 @@ from pathlib import Path, PurePath
 
 from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.job.mailbox import say
+from wattlease.job.stuck_saves import STUCK_VARIABLE
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, Rehearsal, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
@@ -47,7 +48,9 @@ class ExitMode:
         self._start, self._environment = start, environment
         self._rule = rule = checked_rule(start.spec)
         self._signal = signal_named(rule.signal) if rule.signal else None
-        self._member = GangMember(environment | {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}, 0.0)
+        # Keepers' saves raise only at the same point on every rank, so none is ever stuck.
+        as_keeper = {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1", STUCK_VARIABLE: "inf"}
+        self._member = GangMember(environment | as_keeper, 0.0)
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
         self._read = Check(rule.check, environment, self._clock).read

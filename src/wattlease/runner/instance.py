@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from wattlease.model.ports import Rank
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
@@ -110,6 +112,17 @@ class Instance:
             hopeless=status.hopeless,
             awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
         )
+
+    def look_in_memory(self, last: Rank) -> Rank:
+        """The last look, brought up to date with all that needs no disk."""
+        paused = self.folder.paused.exists()
+        waiting = self.record.pause == "step" and last.paused and not last.pausing
+        rank = replace(last, paused=paused, pausable=self.pausable)
+        rank.pausing = not self._keep(paused) and paused and not waiting
+        rank.shift_s, rank.former_shift_s, rank.former_for_s = self._shifts_s(paused)
+        if not self.folder.read_orders().save:
+            rank.held, rank.awaits_verdict = 0, False
+        return rank
 
     def _keep(self, paused: bool) -> bool:
         """See that a pause holds, or could. True if the job is frozen, or sliced for good."""

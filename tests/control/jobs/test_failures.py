@@ -155,6 +155,22 @@ def test_a_job_that_keeps_failing_on_the_only_free_server_is_given_up_in_the_end
     assert job(site, "new").state == "failed"
 
 
+@pytest.mark.full
+def test_a_job_that_always_fails_on_the_only_free_server_is_given_up_within_two_minutes():
+    site = small_site(servers=3, jobs=2)
+    afflict(site, "bad_server", [2])
+    site.submit("new")
+    site.wait(120)
+    assert job(site, "new").restarts >= 3 and job(site, "new").state == "failed"
+    site.submit("next", work_s=1)  # Now something speaks against the server, so this one waits.
+    site.wait(120)
+    assert job(site, "next").restarts >= 5 and job(site, "next").state != "failed"
+    for _ in range(7):
+        site.world.skip(300)
+        site.wait(5)
+    assert job(site, "next").state == "failed"
+
+
 @pytest.mark.parametrize("told", [True, False])
 def test_a_job_that_is_only_taken_to_be_done_says_so_and_can_be_restarted(told):
     site = small_site()

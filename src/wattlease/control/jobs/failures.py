@@ -19,6 +19,9 @@ from wattlease.replication.clock import CalendarClock
 
 TRIES = 3
 """A job fails for good once it has failed in this many places, with no checkpoint between."""
+UNPROVEN_TRIES = 5
+"""Or this often in one place, if it has never run well and no other job has failed there. With the
+waits between them, those tries take 75 s."""
 RESTORE_TRIES = 3
 """On one server, while the stores that hold the shard are up. One could be a passing fault."""
 SHUN_S, LONGEST_SHUN_S = 5.0, 300.0
@@ -140,7 +143,23 @@ class Failures:
             tried.update(failure.servers)
         if count >= MOST_FAILURES:  # The other servers may stay busy for ever.
             return True
+        if count >= UNPROVEN_TRIES and not self._may_be_sound(job, newest, tried):
+            return True
         return telling >= TRIES or (count >= TRIES and not self._fits_without(job, tried))
+
+    def _may_be_sound(self, job: JobRecord, newest: Failure, tried: set[str]) -> bool:
+        """Whether anything speaks for the job, or against the servers that it has been tried on.
+
+        Jobs that were given up count too, or one bad server would fail each new job in turn.
+        """
+        if job.checkpoint or any(each.lasted_s > EARLY_S for each in (*job.failed_on, newest)):
+            return True
+        return any(
+            not tried.isdisjoint(failure.servers)
+            for other in self.allocations.ledger.state.jobs.values()
+            for failure in other.failed_on
+            if other.number != job.number or not failure.ran
+        )
 
     def _fits_without(self, job: JobRecord, tried: set[str]) -> bool:
         """Whether some hall has enough other servers for it, busy or not."""

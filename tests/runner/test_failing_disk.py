@@ -1,0 +1,83 @@
+"""An agent's runner goes on pausing and resuming its rank while the state disk is dead or hung."""
+
+import os
+from contextlib import contextmanager
+
+import pytest
+
+from tests.runner.harness import eventually, pause, scan
+from tests.runner.test_diskless_pauses import Server, either_pause
+from wattlease.model.ports import SaveError
+from wattlease.runner.failing_disk import DiskWaryRunner
+from wattlease.runner.settings import JobSettings
+
+
+class WaryServer(Server):
+    def restart(self):
+        self.runner = DiskWaryRunner(self.disk, "a", JobSettings(cgroups=False), self.launched)
+        self.yard.runners[:] = [self.runner]
+
+
+@contextmanager
+def dead(disk):
+    """Every use of the disk begins with reading the newest record, which now raises."""
+    (record := disk / "active/9").mkdir()
+    try:
+        yield
+    finally:
+        record.rmdir()
+
+
+@contextmanager
+def hung(disk):
+    """That read waits, since nobody writes to the pipe."""
+    os.mkfifo(record := disk / "active/9")
+    with open(record, "r+b", buffering=0):
+        try:
+            yield
+        finally:
+            record.unlink()
+
+
+@either_pause
+@pytest.mark.parametrize("fault", [dead, hung])
+def test_a_paused_job_is_resumed_and_paused_again(yard, how, fault):
+    server = WaryServer(yard, how)
+    pause(runner := server.runner)
+    eventually(server.is_held)
+    with fault(server.disk):
+        assert scan(runner).paused
+        runner.resume()
+        assert not scan(runner).paused
+        eventually(server.is_free)
+        pause(runner)
+        eventually(server.is_held)
+    runner.resume()
+    eventually(lambda: not scan(runner).paused and server.is_free())
+
+
+def test_a_dead_disk_fails_a_save_and_takes_the_job_out_of_parking(yard):
+    server = WaryServer(yard, "freeze")
+    with dead(server.disk):
+        eventually(lambda: scan(server.runner) and server.runner.lacks_room())
+        with pytest.raises(SaveError, match="state disk"):
+            eventually(lambda: server.runner.save(1, hold=False))
+    eventually(lambda: scan(server.runner) and not server.runner._disk_error)
+
+
+def test_writes_to_a_hung_disk_are_made_in_order_once_it_is_back(yard):
+    server, written = WaryServer(yard, "freeze"), []
+    with hung(server.disk):
+        scan(server.runner)
+        server.runner.write(lambda: written.append("first"))
+        server.runner.write(lambda: written.append("second"))
+        assert not written
+    eventually(lambda: written == ["first", "second"])
+
+
+def test_a_job_is_ended_on_a_dead_disk_and_is_called_gone_only_once_that_is_back(yard):
+    server = WaryServer(yard, "freeze")
+    with dead(server.disk), pytest.raises(IsADirectoryError):
+        eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
+    assert not server.sleepers()
+    eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
