@@ -77,18 +77,30 @@ class Readers:
 
     async def until_steady(self, for_s: float, check: Callable[[], None]) -> None:
         """Wait until every server has been leased, and no raise under way, for this long."""
-        began = unsteady_at = clock.now()
+        began = clock.now()
+
+        def check_in_time() -> None:
+            check()
+            if (waited_s := clock.now() - began) > self._steady_limit_s:
+                status = self.status
+                why = self.last_error if status is None else f"{status.servers}; {status.doing}"
+                raise ClusterError(f"{self._name} was not steady after {waited_s:.0f} s: {why}")
+
+        await self.until(is_steady, for_s, check_in_time)
+
+    async def until(
+        self, is_ready: Callable[[Status], bool], for_s: float, check: Callable[[], None]
+    ) -> None:
+        """Wait until the status has been ready for this long, or until `check` raises."""
+        unready_at = clock.now()
         while True:
             await asyncio.sleep(1 / READS_PER_S)
             check()
             status, now = self.status, clock.now()
-            if status is None or not _steady(status) or now - self.status_at > 1:
-                unsteady_at = now
-            elif now - unsteady_at >= for_s:
+            if status is None or not is_ready(status) or now - self.status_at > 1:
+                unready_at = now
+            elif now - unready_at >= for_s:
                 return
-            if now - began > self._steady_limit_s:
-                why = self.last_error if status is None else f"{status.servers}; {status.doing}"
-                raise ClusterError(f"{self._name} was not steady after {now - began:.0f} s: {why}")
 
     async def _ask(self, controller: str) -> Status | None:
         """A read that was sent before time 0 is left out of the record."""
@@ -111,5 +123,5 @@ def _ramp_up_s(site: Site) -> float:
     return sum(kind.peak_w - kind.leaseless_cap_w for kind in kinds) / 1e6 / site.ramp_mw_per_s
 
 
-def _steady(status: Status) -> bool:
+def is_steady(status: Status) -> bool:
     return status.steady and not status.servers.silent and not status.servers.off

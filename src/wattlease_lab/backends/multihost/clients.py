@@ -3,12 +3,14 @@
 import asyncio
 import gc
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 from random import Random
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.model.views import Status
 from wattlease.system.limits import raise_file_limit
 from wattlease_lab.backends.local.run import beside
 from wattlease_lab.backends.multihost.acceptances import announce
@@ -20,7 +22,7 @@ from wattlease_lab.backends.multihost.status_poller import compare_clocks
 from wattlease_lab.driver import live
 from wattlease_lab.driver.joining import JOIN_S, join_site
 from wattlease_lab.driver.pipe import ClusterError
-from wattlease_lab.driver.readers import READS_PER_S, SITE_READS_PER_S, Readers
+from wattlease_lab.driver.readers import READS_PER_S, SITE_READS_PER_S, Readers, is_steady
 from wattlease_lab.driver.script import SETTLE_S, lead_s
 from wattlease_lab.record import EventAnswer, ReserveAnswer
 from wattlease_lab.scenario.fleets import site_name
@@ -78,7 +80,10 @@ class _ClusterClients:
         await stack.enter_async_context(self._readers)
         await stack.enter_async_context(self._operator)
 
-    async def until_steady(self, for_s: float) -> None:
+    async def until_steady(
+        self, for_s: float, is_ready: Callable[[Status], bool] = is_steady
+    ) -> None:
+        """Its machines may start much later than the clients, so the only limit is time 0."""
         tell_s = self.log.now_s() + PROGRESS_S
 
         def check() -> None:
@@ -90,12 +95,12 @@ class _ClusterClients:
                 tell_s += PROGRESS_S
                 self._tell(f"is not steady yet: {self._doing()}")
 
-        await self._readers.until_steady(for_s, check)
+        await self._readers.until(is_ready, for_s, check)
         self._tell("is steady")
 
-    async def join(self, fleet: AsyncClient) -> None:
+    async def join(self, fleet: AsyncClient, steady_s: float) -> None:
         """As soon as this site is steady, so that any trouble shows long before the start."""
-        await self.until_steady(0)
+        await self.until_steady(steady_s)
         await join_site(fleet, self._prepared.site.name, self._prepared.profile("operator"))
 
     def _doing(self) -> str:
@@ -157,14 +162,14 @@ async def run_fleet_clients(
         sites.append(_ClusterClients(each, out / site_name(number), start, SITE_READS_PER_S))
         stages.append(live.LiveSite(Genesis(each.plan.scenario), sites[-1].log, each.profile))
     raise_file_limit()  # Each controller of each site takes a few connections.
-    awaiting = prepared.awaiting()
+    awaiting, steady_s = prepared.awaiting(), lead_s(scenario) + SETTLE_S
     async with AsyncExitStack() as stack:
         for clients in (fleet, *sites):
             clients.log.awaiting = awaiting
             await clients.open(stack)
         async with AsyncClient(prepared.profile("operator"), timeout_s=JOIN_S) as operator:
-            await asyncio.gather(*(site.join(operator) for site in sites))
-        await fleet.until_steady(lead_s(scenario) + SETTLE_S)
+            await asyncio.gather(*(site.join(operator, steady_s) for site in sites))
+        await fleet.until_steady(SETTLE_S, partial(_has_members, len(sites)))
         await _begin(fleet, *sites)
         clocks = (x.compare_clocks(n * CLOCK_TURN_S) for n, x in enumerate((fleet, *sites)))
         moves = (x.move_jobs(stages[n].genesis, move_every_s) for n, x in enumerate(sites))
@@ -173,6 +178,11 @@ async def run_fleet_clients(
             await live.play(whole, until_s=scenario.duration_s + TAIL_S / 2)
     for clients in (fleet, *sites):
         clients.finish()
+
+
+def _has_members(count: int, fleet: Status) -> bool:
+    """The fleet's own `steady` would not do: it is false while any one site makes a raise."""
+    return sum(site.state == "member" and site.in_reach for site in fleet.sites or ()) == count
 
 
 async def _begin(*clusters: _ClusterClients) -> None:
