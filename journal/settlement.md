@@ -47,6 +47,10 @@ The same pattern would have read `kW h` as kW. A unit is now matched whole. Full
 
 A file of two meters was first refused for its doubled hour, which came four times. That sent the reader to the wrong setting, so conflicts are now reported first.
 
+**Simulated runs found a wrong guess.** Each event's owed energy was summed twice: from its requests, and from its targets. Ordinary events agreed, and two of five firings did not.
+A firing's request had been taken for what its buyer is owed. It also has a margin for the baseline's error, 11% on one small site, and the drops of any other reserves that are firing.
+Two reserves would each have owed both. A firing now keeps what was sold, since a reserve's own list of firings is cut at 100.
+
 ## Left
 
 - A file in winter time or UTC that says nothing, and covers no change of clocks, is taken for local time. Matching it hour by hour against the cluster's history could show the shift. Only the month's mean is compared.

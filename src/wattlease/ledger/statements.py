@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 from datetime import UTC, datetime, timedelta
+from itertools import groupby
+from operator import itemgetter
 
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
@@ -138,7 +140,9 @@ def _stated_terms(event: EventRecord) -> StatedTerms:
     request, every = event.request, TermsHistory(event)
     return StatedTerms(
         id=request.id,
-        parts=[
+        parts=_fired(event)
+        if event.sold_mw
+        else [
             _asked(event, terms.request, terms.since, terms.until)
             for terms in every.views(range(len(every)))
             if terms.since and terms.until
@@ -150,6 +154,18 @@ def _stated_terms(event: EventRecord) -> StatedTerms:
         eased_by=[] if event.reserve else every.eased_by(),
         lost_server_s=event.lost_by_team and dict(event.lost_by_team),
     )
+
+
+def _fired(event: EventRecord) -> list[AskedPart]:
+    """A call that came again, and deepened nothing, begins no new part."""
+    steps = [next(alike) for _, alike in groupby(event.sold_mw, key=itemgetter(1))]
+    ends = [*(since for since, _ in steps[1:]), event.end]
+    parts, since = [], max(event.due, steps[0][0])
+    for (_, drop_mw), end in zip(steps, ends, strict=True):
+        if since < (until := min(end, event.end)):
+            parts.append(AskedPart(since, until, drop_mw))
+            since = until
+    return parts
 
 
 def _asked(
