@@ -3,7 +3,9 @@
 The product has its own. A check that borrowed them would move with a mistake in them.
 """
 
-from wattlease.model.site import ServerType
+from math import ceil
+
+from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings, Timing
 
 ALLOWED_FACTOR = 1.03
@@ -28,6 +30,15 @@ def cap_check_s(ratings: Ratings) -> float:
 def self_cap_s(timing: Timing, ratings: Ratings) -> float:
     """A lease, the guard's wait, one cap command that is ignored, and one that works."""
     return timing.lease_s + timing.guard_s + cap_check_s(ratings) + ratings.cap_settle_s
+
+
+def longest_grace_s(site: Site) -> float:
+    """The whole minutes in which 70% of `ramp_mw_per_min` takes it from its peak to safe caps."""
+    if site.ramp_mw_per_min is None:
+        return 0.0
+    kinds = (site.type_named[server.type] for server in site.servers)
+    fall_mw = sum(kind.peak_w - safe_cap_w(kind) for kind in kinds) / 1e6
+    return 60.0 * ceil(fall_mw / (0.7 * site.ramp_mw_per_min))
 
 
 def failover_s(timing: Timing) -> float:

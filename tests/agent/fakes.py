@@ -115,10 +115,10 @@ class Machine:
 class Bench:
     """An agent on a machine, with the test as its relays."""
 
-    def __init__(self, machine=None, seed=1, kind=KIND, boot=0, now=100.0, first_s=1):
+    def __init__(self, machine=None, seed=1, kind=KIND, boot=0, now=100.0, first_s=1, note=None):
         self.machine = machine = machine or Machine()
         self.now, self.reports, self.sequence = now, [], 0
-        ports = Ports(machine, machine, machine, machine, boot)
+        ports = Ports(machine, machine, machine, machine, boot, cap_note=note)
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now
         )

@@ -35,9 +35,7 @@ def command(
 def _fall_from_peak(site: "Site") -> "LeaderlessFall":
     from wattlease.model.swing_views import LeaderlessFall
 
-    counts = Counter(site.column("type"))
-    fall_w = sum(counts[x.name] * (x.peak_w - x.leaseless_cap_w) for x in site.server_types)
-    return LeaderlessFall.of(fall_w, site.timing, site.ratings)
+    return LeaderlessFall.of(site.over_safe_caps_w, site, site.ratings)
 
 
 def _describe(site: "Site") -> None:
@@ -55,10 +53,14 @@ def _describe(site: "Site") -> None:
             ("site", site.name),
             ("nodes", f"{len(site.servers)} servers, {daemons}, {len(site.stores)} stores"),
             ("ramp limit", f"{site.ramp_mw_per_s:g} MW/s"),
+            (
+                "minute ramp",
+                site.ramp_mw_per_min and f"{site.ramp_mw_per_min:g} MW/min, up or down",
+            ),
             ("smoothing", "on" if site.smooth else None),
             (
                 "cut off",
-                f"a server is at its safe cap in {site.timing.self_cap_s(site.ratings):g} s",
+                f"a server is at its safe cap in {site.self_cap_s(site.ratings):g} s",
             ),
             ("no leader", f"from its peak, {fall(_fall_from_peak(site))}"),
         )

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from wattlease.cli.wording import power
+from wattlease.model.minute_ramp import MINUTE_S
 
 if TYPE_CHECKING:
     from wattlease.model.swing_views import LeaderlessFall, OfferHolder
@@ -33,6 +34,9 @@ def fall(view: "LeaderlessFall | None") -> str | None:
     if view is None:
         return None
     steepest = f"at up to {power(view.mw_per_s)}/s"
+    if view.within_s > MINUTE_S:
+        pace = f"at {power(view.mw_per_s * MINUTE_S)}/min"
+        return f"power would fall by {power(view.mw)} within {view.within_s:.0f} s, {pace}"
     return f"power would fall by {power(view.mw)} within {view.within_s:.3g} s, {steepest}"
 
 

@@ -7,6 +7,7 @@ back: a gang that is frozen returns in one step, and slices leave a ripple for a
 
 from typing import NamedTuple
 
+from wattlease.model.minute_ramp import LARGEST_STEP, MINUTE_S, RISE_SHARE, USUAL_STEP, fall_w_per_s
 from wattlease.model.site import Site
 from wattlease.model.slices import LARGEST_PULSE
 from wattlease.model.timing import NEVER
@@ -33,7 +34,36 @@ def windows(site: Site) -> tuple[RampWindow, ...]:
 
 def top_pace_w_per_s(site: Site) -> float:
     """No run of rises keeps up more than this."""
-    return min(limit_w / span_s for span_s, limit_w in windows(site))
+    return min(minute_w(site) / MINUTE_S, *(limit_w / span_s for span_s, limit_w in windows(site)))
+
+
+def has_minute_limit(site: Site) -> bool:
+    return site.ramp_mw_per_min is not None
+
+
+def minute_w(site: Site) -> float:
+    """The limit on a minute's rise or fall. It is on 10 s means, so no ripple counts against it."""
+    return NEVER if site.ramp_mw_per_min is None else site.ramp_mw_per_min * 1e6
+
+
+def sure_minute_pace_w_per_s(site: Site) -> float:
+    """What that limit lets rises keep up, however large their steps."""
+    return (RISE_SHARE - LARGEST_STEP) * minute_w(site) / MINUTE_S
+
+
+def fall_pace_w_per_s(site: Site) -> float:
+    """Of glides, and of leases that end in turn."""
+    return fall_w_per_s(minute_w(site) / 1e6)
+
+
+def usual_move_w(site: Site) -> float:
+    """The most that the leader lowers ahead of the raises that will make up for it."""
+    return USUAL_STEP * minute_w(site)
+
+
+def largest_dip_w(site: Site) -> float:
+    """The most that may be stopped for some seconds, and then come back, with no event."""
+    return LARGEST_STEP * minute_w(site)
 
 
 def largest_step_w(site: Site) -> float:

@@ -7,6 +7,9 @@ from pathlib import Path
 
 _RECORD = struct.Struct("<B36sdd")
 _VERSION = 1
+_NOTE = struct.Struct("<dd")
+"""After the record: a cap, and the record's time again. An agent of an earlier release writes only
+the record, and so voids the note."""
 
 
 class FileWatchdog:
@@ -20,9 +23,22 @@ class FileWatchdog:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()[:36]
         self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        self._cap_w = self.noted_cap_w()
 
     def write(self, attended_until: float) -> None:
-        os.pwrite(self._fd, _RECORD.pack(_VERSION, self._boot_id, *[attended_until] * 2), 0)
+        record = _RECORD.pack(_VERSION, self._boot_id, *[attended_until] * 2)
+        note = _NOTE.pack(self._cap_w, attended_until) if self._cap_w else b""
+        os.pwrite(self._fd, record + note, 0)
+
+    def note_cap(self, cap_w: float) -> None:
+        self._cap_w = cap_w
+        os.pwrite(self._fd, _NOTE.pack(cap_w, self.read()), _RECORD.size)
+
+    def noted_cap_w(self) -> float:
+        if len(note := os.pread(self._fd, _NOTE.size, _RECORD.size)) < _NOTE.size:
+            return 0.0
+        cap_w, attended_until = _NOTE.unpack(note)
+        return float(cap_w) if 0 < attended_until == self.read() and 0 < cap_w < math.inf else 0.0
 
     def read(self) -> float:
         # A read can overlap a write. The time is there twice, to show that, and then the next

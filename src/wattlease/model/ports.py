@@ -196,6 +196,15 @@ class Shipper(Protocol):
         """Unpack an intact copy into a folder, trying the shard's stores and then the others."""
 
 
+class CapNote(Protocol):
+    """The cap that an agent leaves for the next, which may keep it until the watchdog's time."""
+
+    def note_cap(self, cap_w: float) -> None: ...
+
+    def noted_cap_w(self) -> float:
+        """0 if there is none."""
+
+
 class Watchdog(Protocol):
     """One lease time, which the agent writes and the guard reads. 0 after a boot."""
 

@@ -4,7 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from wattlease.model.timing import Ratings, Timing
+from wattlease.model.minute_ramp import fall_w_per_s
+from wattlease.model.site import Site
+from wattlease.model.timing import Ratings
 
 SMOOTHED = "to keep its swing within the ramp limit"
 """Why a job is capped, if smoothing is the only cause."""
@@ -32,12 +34,15 @@ class LeaderlessFall(Struct):
     within_s: float
     """From the first lease's end until the last cap has settled."""
     mw_per_s: float
-    """In the steepest second, at most."""
+    """In the steepest second, at most. Where leases are staggered, the mean pace of their turns."""
 
     @classmethod
-    def of(cls, fall_w: float, timing: Timing, ratings: Ratings) -> "LeaderlessFall":
+    def of(cls, fall_w: float, site: Site, ratings: Ratings) -> "LeaderlessFall":
         """Leases end evenly over `spread_s`, and each cap then falls in a straight line."""
-        spans_s = timing.spread_s, ratings.cap_settle_s
+        spans_s = site.timing.spread_s, ratings.cap_settle_s
+        if site.ramp_mw_per_min is not None:
+            pace_w = min(fall_w_per_s(site.ramp_mw_per_min), fall_w / max(spans_s))
+            return cls(fall_w / 1e6, sum(spans_s) + (pace_w and fall_w / pace_w), pace_w / 1e6)
         return cls(fall_w / 1e6, sum(spans_s), fall_w / 1e6 / max(spans_s))
 
 

@@ -1,12 +1,12 @@
 """How far the site's 10 s mean moves within a minute, up or down."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from math import ceil, floor
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease_lab.checks.findings import CheckTerms, Finding, MinuteRampTerms
+from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding, MinuteRampTerms
 from wattlease_lab.checks.means import means_before
 from wattlease_lab.checks.outages import controllers_lost
 from wattlease_lab.checks.windows import exchanges
@@ -22,6 +22,8 @@ LEADERLESS_WAIT_S = 10.0
 LEADERLESS_PACE = 0.5
 """Of the limit. A site with no controllers falls at least this fast, after that wait."""
 
+Amended = Mapping[str, list[AskedFall]]
+
 
 class MinuteChange(NamedTuple):
     counted_mw: float
@@ -30,12 +32,15 @@ class MinuteChange(NamedTuple):
     to_s: float
 
 
-def largest_change(record: DrillRecord, mw_per_min: float) -> MinuteChange:
+def largest_change(
+    record: DrillRecord, mw_per_min: float, amended: Amended | None = None
+) -> MinuteChange:
     """Between the 10 s means that end at two whole seconds, at most a minute apart."""
     t_s = record.meter.t_s
     ends_s = np.arange(floor(max(t_s[0], -MEAN_S)) + MEAN_S, floor(t_s[-1]) + 1)
     means_mw = means_before(t_s, record.meter.power_w() / 1e6, ends_s, MEAN_S)
-    steep, largest = list(_steep_events(record, mw_per_min)), MinuteChange(0.0, 0.0, 0.0)
+    steep = list(_steep(_asked_falls(record, amended or {}), mw_per_min))
+    largest = MinuteChange(0.0, 0.0, 0.0)
     for apart_s in range(1, min(MINUTE_S + 1, len(ends_s))):
         from_s, to_s = ends_s[:-apart_s], ends_s[apart_s:]
         rise_mw = np.nan_to_num(means_mw[apart_s:] - means_mw[:-apart_s])
@@ -51,19 +56,26 @@ def largest_change(record: DrillRecord, mw_per_min: float) -> MinuteChange:
     return largest
 
 
-def _steep_events(record: DrillRecord, mw_per_min: float) -> Iterator[tuple[float, float, float]]:
-    """Each one's request, the time at which its whole drop shows in a mean, and that drop."""
+def _asked_falls(record: DrillRecord, amended: Amended) -> Iterator[AskedFall]:
     for event in exchanges(record.history):
-        drop_mw = event.answer.baseline_mw - event.target_mw
-        allowed_mw = mw_per_min * (event.due_s - event.sent.t_s) / MINUTE_S
-        if event.accepted and drop_mw > STEEP_SHARE * allowed_mw:
-            yield event.sent.t_s, event.due_s + MEAN_S, drop_mw
+        if event.sent.id in amended:
+            yield from amended[event.sent.id]
+        elif event.accepted:
+            yield AskedFall(event.sent.t_s, event.due_s, event.answer.baseline_mw - event.target_mw)
+
+
+def _steep(falls: Iterator[AskedFall], mw_per_min: float) -> Iterator[tuple[float, float, float]]:
+    """Each one's request, the time at which its whole drop shows in a mean, and that drop."""
+    for fall in falls:
+        allowed_mw = mw_per_min * (fall.due_s - fall.sent_s) / MINUTE_S
+        if fall.drop_mw > STEEP_SHARE * allowed_mw:
+            yield fall.sent_s, fall.due_s + MEAN_S, fall.drop_mw
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     if (ramp := terms.minute_ramp) is None:
         return
-    change = largest_change(record, ramp.mw_per_min)
+    change = largest_change(record, ramp.mw_per_min, ramp.amended)
     if change.counted_mw > ramp.mw_per_min:
         yield Finding(
             "minute ramp",

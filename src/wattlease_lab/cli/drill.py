@@ -88,8 +88,6 @@ def read_scenario(path: Path, servers: int | None = None) -> "Scenario":
 def read_site_or_fleet(path: Path, servers: int | None = None) -> "Scenario | FleetScenario":
     """From a scenario, or from a real site's file, which may be scaled to so many `servers`."""
     from wattlease.cli.setup import load_site
-    from wattlease_lab.driver.pipe import ClusterError
-    from wattlease_lab.driver.support import require_supported
     from wattlease_lab.scenario.fleets import load_site_or_fleet
     from wattlease_lab.scenario.real_sites import is_site_file, scenario_like
     from wattlease_lab.scenario.schema import ScenarioError
@@ -104,11 +102,8 @@ def read_site_or_fleet(path: Path, servers: int | None = None) -> "Scenario | Fl
             scenario = load_site_or_fleet(path)
         else:
             fail(ONLY_FOR_SITE_FILES)
-        require_supported(scenario)
     except ScenarioError as error:
         fail(str(error))
-    except ClusterError as error:
-        fail(str(error), Exit.FAILED)
     return scenario
 
 

@@ -26,7 +26,7 @@ def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
 
 
 class LeaseMonitor:
-    """Holds each server that cannot have a lease to `promised.self_cap_s`.
+    """Holds each server that cannot have a lease to `promised.self_cap_s`, and any longest grace.
 
     That time covers one ignored cap command. Each further one that the plant ignored earns the
     server one more check of its meter.
@@ -36,6 +36,7 @@ class LeaseMonitor:
         self._site = site
         kinds = [site.type_named[server.type] for server in site.servers]
         self._safe_w = np.array([promised.safe_cap_w(kind) for kind in kinds])
+        self._grace_s = promised.longest_grace_s(site)
         self._since_s = np.full(len(kinds), np.inf)
         self._over_since_s = np.full(len(kinds), np.inf)
         self._ignored_before = np.zeros(len(kinds))
@@ -75,7 +76,7 @@ class LeaseMonitor:
         above = excess >= np.where(failures > 0, _CLEARLY_OVER, _OVER)
         self._over_since_s = np.where(above, np.minimum(self._over_since_s, now_s), np.inf)
 
-        due_s = self._since_s + promised.self_cap_s(self._site.timing, ratings)
+        due_s = self._since_s + promised.self_cap_s(self._site.timing, ratings) + self._grace_s
         leaseless = now_s >= due_s
         if not leaseless.any():
             return None

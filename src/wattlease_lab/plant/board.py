@@ -53,7 +53,8 @@ SHIFT = 16
 UNSLICED = 17
 """The share of the job's draw that belongs to tenants that no pause stops."""
 FORMER_SHIFT, SHIFTED_AT = 18, 19
-REALS = 20
+NOTED_CAP = 20
+REALS = 21
 
 UP, OFF, BOOTING = range(3)
 

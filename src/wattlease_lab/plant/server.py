@@ -160,6 +160,12 @@ class PlantServer:
     def read(self) -> float:
         return self._board.reals[at.WATCHDOG][self._column]
 
+    def note_cap(self, cap_w: float) -> None:
+        self._board.reals[at.NOTED_CAP][self._column] = cap_w
+
+    def noted_cap_w(self) -> float:
+        return self._board.reals[at.NOTED_CAP][self._column]
+
     def scan(self) -> Rank | None:
         occupant = self._occupant()
         if not occupant:

@@ -143,5 +143,6 @@ class Descent:
 
     @property
     def _unleased_s(self) -> float:
-        timing = self.inventory.site.timing
-        return self.left_s - timing.lease_s - timing.guard_s
+        """Any server may be given the longest lease just before it is cut off."""
+        site = self.inventory.site
+        return self.left_s - site.timing.lease_s - site.timing.guard_s - site.longest_grace_s

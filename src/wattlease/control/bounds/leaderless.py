@@ -43,6 +43,7 @@ class LeaselessTerms(ServerTerms):
     def __init__(self, view: SiteSnapshot) -> None:
         inventory = view.inventory
         uncapped = view.draws.capless | view.allocations.full_speed | inventory.shadow
+        uncapped |= inventory.site.longest_grace_s > 0  # Such leases may outlast any deadline.
         cap_w = np.where(uncapped, inventory.peak_w, inventory.safe_cap_w)
         chance = lasting_failed_cap_chance(view.ratings)
         risk = CapRisk(inventory.scopes, inventory.peak_w - cap_w, chance)

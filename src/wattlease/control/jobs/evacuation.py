@@ -5,6 +5,7 @@ from dataclasses import InitVar, dataclass
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask, fitting
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
@@ -124,8 +125,10 @@ class Evacuation:
             if job.state == "leaving" and capacity.would_strand(job):
                 self.decisions.decide(job.number, JobStaying(job.number, job.token))
         promised = {slot.need.limit.id for slot in agenda.slots}
+        # Jobs leave as their checkpoints end, which keeps no limit on a minute's fall.
+        may_leave = not ramp_limit.has_minute_limit(snapshot.inventory.site)
         for limit in _tightest(capacity.near, snapshot.now):
-            if limit.id not in promised:
+            if may_leave and limit.id not in promised:
                 self._save_throughput(limit, agenda, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
         for _, job in queue.jobs_in(

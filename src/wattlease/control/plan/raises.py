@@ -164,7 +164,9 @@ def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
     staying = staying[snapshot.cap_w[staying] >= snapshot.most_cap_w[staying] - 1]
     size = units.size - np.bincount(units.row[staying], minlength=units.count)
     size = size[units.row[at]].clip(1).astype(np.float32)
-    return np.maximum(ramp_limit.step_beside_w(snapshot.inventory.site, 0) / size, LEAST_STRIDE_W)
+    site = snapshot.inventory.site
+    step_w = min(ramp_limit.step_beside_w(site, 0), ramp_limit.usual_move_w(site))
+    return np.maximum(step_w / size, LEAST_STRIDE_W)
 
 
 def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, select
 from wattlease.control.limits import Limit, LimitId, binding
 from wattlease.control.plan.aiming import ChosenPlan, choose
@@ -168,6 +169,8 @@ def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
     units, goal, since = view.units, course.plan, course.carried.probed_since.copy()
     unfit = units.tally(~(view.controlled & view.measured) | view.draws.capless)
     able = (unfit == 0) & (goal.price > 0) & ~goal.paused & ~units.full_speed
+    if (most_w := ramp_limit.usual_move_w(view.inventory.site)) < NEVER:
+        able &= units.sum(view.draws.high_w - view.inventory.min_cap_w) <= most_w
     if (probes := view.profiles.probes(view.allocations, able, since, view.now)).any():
         cap_w = select(units.servers(probes), view.inventory.min_cap_w, goal.cap_w)
         goal = replace(goal, cap_w=cap_w)

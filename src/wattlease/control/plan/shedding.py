@@ -9,7 +9,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, enough, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.bound import FaultBudget, bound
-from wattlease.control.bounds.descent import Descent, Outset
+from wattlease.control.bounds.descent import UNTIMED_CAP_S, Descent, Outset
 from wattlease.control.bounds.proposed import Proposed
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
@@ -200,7 +200,11 @@ class Shed:
             # No order lowers the last reading of a job that has left, so others make up for it.
             among = among & view.has_job
         orders = Proposed(self.cap_w, self.run, reach_s, among)
-        bounds = bound(view, orders, view.now + left_s, FaultBudget.UNSPENT)
+        # Under a limit on a minute's rise, cover that proves needless is slow to give back. So
+        # while there is time for any cap to act, a lost order is made up for once it is known.
+        patient = ramp_limit.has_minute_limit(view.inventory.site) and left_s > UNTIMED_CAP_S
+        budget = FaultBudget.AS_SEEN if patient else FaultBudget.UNSPENT
+        bounds = bound(view, orders, view.now + left_s, budget)
         its, unabsorbed_w = bounds[scope], 0.0
         if bounds.terms.begins_slices:
             # The ceiling has room for the present ripple, and a larger one may use the slack.

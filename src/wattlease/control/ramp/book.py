@@ -30,6 +30,7 @@ from wattlease.control.ramp.forecast import (
     landing_w,
     widened,
 )
+from wattlease.control.ramp.minute import MinuteWindow
 from wattlease.control.ramp_limit import USABLE, RampWindow
 from wattlease.model.draws import lasting_failed_cap_chance
 from wattlease.model.site import Site
@@ -106,6 +107,7 @@ class RampBook:
     def __init__(self, site: Site, now: LeaseTime) -> None:
         self._pages = [_Page(window, site, now) for window in ramp_limit.windows(site)]
         self._second = self._pages[0]
+        self.minute = MinuteWindow(site) if ramp_limit.has_minute_limit(site) else None
         self.since, self._late_s = now, site.timing.raise_s
         self._waits: dict[Cause, _Wait] = {}
         self._inherit()
@@ -139,6 +141,8 @@ class RampBook:
             page.forecast.advance(now)
         self.withdraw(claims.cause)
         count = self._grantable(claims, now, may_go_alone)
+        if self.minute:
+            self.minute.add(claims, count := min(count, self.minute.fitting(claims, now)))
         if count < len(claims) and claims.priority != Priority.FILLS_GAP:
             self.note_wait(claims.cause, claims.priority, now, self._awaits_overdue(claims, count))
         if count:
@@ -148,6 +152,8 @@ class RampBook:
     def enter(self, claims: RiseClaims) -> None:
         """Book these whether or not they fit: an earlier leader has granted them."""
         self._add(claims.watts.sum(axis=1), claims.earliest, claims.latest)
+        if self.minute:
+            self.minute.add(claims, len(claims))
 
     def narrow(self, granted: RiseClaims, begun_by: Floats) -> None:
         """These claims' rises are now known to have begun by these times, one for each."""

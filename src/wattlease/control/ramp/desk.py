@@ -159,11 +159,12 @@ class RampDesk:
 
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
+        pace_w = self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
+        return min(pace_w, ramp_limit.sure_minute_pace_w_per_s(snapshot.inventory.site))
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
         """The room in a second on which that pace rests."""
-        return self.sure_w_per_s(snapshot) / SUSTAINED
+        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w)) / SUSTAINED
 
     def _renew_standing_claims(
         self, snapshot: SiteSnapshot, run: Mask
@@ -178,6 +179,8 @@ class RampDesk:
             self._saves.claimed_w + _late_caps_w(snapshot),
         )
         self.book.stand(standing, snapshot.ratings, snapshot.now)
+        if self.book.minute:
+            self.book.minute.follow(snapshot)
         return swings, ripple
 
     def _narrow_answered(self, snapshot: SiteSnapshot) -> None:

@@ -91,6 +91,10 @@ def _read(packed: bytes, site: Site) -> Pieces[ProposedSite]:
     # Only `wattlease control` changes what is under control, and no file.
     if (placed := placed_as_in(site, new)) is not new or new.control != site.control:
         packed = packing.pack(new := replace(placed, control=site.control))
+    # Leases that were granted under this inventory may outlast any that the new one needs.
+    former_s = site.longest_grace_s * (site.longest_grace_s > new.needed_grace_s)
+    if new.former_grace_s != former_s:
+        packed = packing.pack(new := replace(new, former_grace_s=former_s))
     yield
     diff = SiteDiff(site, new)
     for kept in ("index_of", "digest") if diff.lines else ():

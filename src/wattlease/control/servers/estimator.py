@@ -177,6 +177,8 @@ class Estimator:
         metered, mean_w = self._metered(standing, draws, verified), self._mean_w(standing, models)
         changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
+        quiet_since, graces = self._sightings.quiet_since, self._server_table.graces
+        leased_from = graces.put_off(quiet_since) if graces else quiet_since
         return self.envelope_type(
             self._inventory,
             self._server_table,
@@ -187,7 +189,7 @@ class Estimator:
             verified,
             metered,
             mean_w,
-            self._sightings.quiet_since + timing.lease_s + timing.guard_s,
+            leased_from + timing.lease_s + timing.guard_s,
             *changes.errors_w(standing, self._allocations.unregistered),
             self._sightings.measured.overhead_w,
         )

@@ -243,4 +243,5 @@ class Grants:
         pusher = self._pushers.relay[servers]
         mine = self._backed[servers] | (pusher == index) | self._lost[pusher]
         table["push"] = mine & (server_table.owed_since[servers] < NEVER)
-        return table.tobytes()
+        graces = server_table.graces
+        return table.tobytes() + graces.packed(servers) if graces else table.tobytes()

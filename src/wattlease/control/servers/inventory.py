@@ -5,6 +5,7 @@ from copy import copy
 import numpy as np
 from msgspec.structs import replace
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
 from wattlease.model.api import EventRequest, GetOffer
@@ -47,8 +48,9 @@ class Inventory:
         """Worked out now, and not as the first relay calls."""
         table = site.sections.get("slurm", site.sections.get("kubernetes"))
         self.has_switches = has_switches
-        self.may_sleep = has_switches and table is None
-        """Another scheduler would go on giving work to servers that we had switched off."""
+        self.may_sleep = has_switches and table is None and not ramp_limit.has_minute_limit(site)
+        """Another scheduler would go on giving work to servers that we had switched off. And jobs
+        that are parked leave as their checkpoints end, which keeps no limit on a minute's fall."""
         self.scheduler_poll_s: float | None = None if table is None else table.get("poll_s", 1.0)
         """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = "site_meter" in site.sections.get("devices", {})

@@ -30,8 +30,7 @@ MOST_A_ROUND = 2000
 
 def aftermath_s(inventory: Inventory) -> float:
     """An order can be a lease late, and then a server has yet to cap itself."""
-    timing = inventory.site.timing
-    return timing.lease_s + timing.self_cap_s(inventory.ratings)
+    return inventory.site.timing.lease_s + inventory.site.self_cap_s(inventory.ratings)
 
 
 @dataclass(eq=False)

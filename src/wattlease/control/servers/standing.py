@@ -45,6 +45,8 @@ class Standing:
     """After a restore it has an instance that the log lacks, whose draw and pause are unknown."""
     rising: Mask
     """It has been sent a raise, and may have taken it."""
+    grace_s: Floats | None = None
+    """What its leases last beyond `timing.lease_s`. None unless they are staggered."""
 
     def flagged(self, flags: int) -> Mask:
         return np.not_equal(self.flags & flags, 0)
@@ -57,7 +59,8 @@ class Standing:
         relayed_s = timing.relay_s * (
             float(2 * np.count_nonzero(self.silent) > len(self.silent)) - 0.5
         )
-        return self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
+        lapse_at = self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
+        return lapse_at if self.grace_s is None else lapse_at + self.grace_s[servers]
 
 
 def found_off(server_table: ServerTable, allocations: JobColumns) -> Mask:
@@ -112,6 +115,7 @@ class Muster:
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known, has_job)),
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
+            grace_s=server_table.graces.extra_s if server_table.graces else None,
         )
 
     def _pauses(self, pausing: Mask, responsive: Mask, now: LeaseTime) -> tuple[Floats, Mask]:

@@ -4,6 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
+from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import READING, ServerReadings
 from wattlease.control.servers.shifts import Shifts
@@ -46,6 +47,8 @@ class ServerTable:
         self.spared_at = np.full(count, LONG_AGO)
         """The time of its last report that said that it renews its own lease."""
         self.shifts = Shifts(count, self._timing)
+        longest_s = inventory.site.longest_grace_s
+        self.graces = Graces.inherited(count, longest_s, now) if longest_s else None
         self.tasks: list[tuple[int, Task]] = []
         """By server: those that go out with the next orders."""
 
@@ -126,6 +129,11 @@ class ServerTable:
         self.changed[servers] = True
         if urgent:
             self.owed_since[servers] = np.minimum(self.owed_since[servers], now)
+
+    def stagger(self, graces: Graces) -> None:
+        """Servers get these with their next renewals."""
+        self.table_number += 1
+        self.graces, self.changed[:] = graces, True
 
     def order_raise(self, servers: Ints, cap_w: Floats, now: LeaseTime) -> None:
         """Let servers run at these caps, if they are still as they last reported."""

@@ -74,13 +74,15 @@ def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
 
 def is_too_large_to_stop(spec: JobSpec, site: Site) -> bool:
     """Ranks wait for each other, so a gang comes back in one step however it is resumed."""
-    return _least_step_w(spec, site) > ramp_limit.largest_step_w(site)
+    most_w = min(ramp_limit.largest_step_w(site), ramp_limit.largest_dip_w(site))
+    return _least_step_w(spec, site) > most_w
 
 
 def can_pause_together(parts: Sequence[JobSpec], site: Site) -> bool:
     """The parts of a job stop and resume together, so it is their sum that must fit the ramp."""
     sliced = any(part.pause == "slice" for part in parts)
     most_w = ramp_limit.largest_pulse_w(site) if sliced else ramp_limit.largest_step_w(site)
+    most_w = min(most_w, ramp_limit.largest_dip_w(site))
     return sum(_least_step_w(part, site) for part in parts) <= most_w
 
 

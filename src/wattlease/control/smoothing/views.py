@@ -52,8 +52,8 @@ def band_swing_w(smoother: Smoother, snapshot: SiteSnapshot) -> float:
 def leaderless_fall(snapshot: SiteSnapshot) -> LeaderlessFall:
     """From the servers' draws at this moment."""
     over_w = excess(snapshot.estimate_w - snapshot.inventory.safe_cap_w) * ~snapshot.draws.capless
-    timing = snapshot.inventory.site.timing
-    return LeaderlessFall.of(float(over_w.sum(dtype=float)), timing, snapshot.ratings)
+    site = snapshot.inventory.site
+    return LeaderlessFall.of(float(over_w.sum(dtype=float)), site, snapshot.ratings)
 
 
 def _view(name: str, its: list[WatchedJob], smoother: Smoother, view: SiteSnapshot) -> SwingView:

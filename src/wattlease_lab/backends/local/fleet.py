@@ -17,7 +17,6 @@ from wattlease_lab.backends.local.fleet_controllers import FleetControllers
 from wattlease_lab.driver.joining import join_sites
 from wattlease_lab.driver.pipe import ClusterError, last_words
 from wattlease_lab.driver.readers import SITE_READS_PER_S, Readers
-from wattlease_lab.driver.support import require_supported
 from wattlease_lab.record import ProcessExit
 from wattlease_lab.scenario.fleets import FLEET_CONTROLLERS, FleetScenario, site_name
 from wattlease_lab.scenario.genesis import Genesis, fleet_of
@@ -90,7 +89,6 @@ async def open_fleet(
     scenario: FleetScenario, out: Path, options: Options
 ) -> AsyncIterator[LocalFleet]:
     """A steady fleet. Its logs go in `out/logs`, and each site's in `out/site-N/logs`."""
-    require_supported(scenario)
     (out / "logs").mkdir(parents=True, exist_ok=True)
     async with AsyncExitStack() as stack:
         fleet = LocalFleet(scenario, out)

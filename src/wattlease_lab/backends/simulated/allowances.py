@@ -6,12 +6,15 @@ from math import inf
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated.commitments import Commitment
+from wattlease_lab.checks.findings import AskedFall
+from wattlease_lab.checks.windows import BASELINE_S
 from wattlease_lab.record import (
     CheckpointAck,
     EventAnswer,
     EventSent,
     InstanceStop,
     Line,
+    MeterTrace,
     merge,
 )
 
@@ -36,6 +39,15 @@ def as_limits(history: list[Line], commitments: Iterable[Commitment]) -> list[Li
         return replace(line, **times, drop_mw=None, limit_mw=limit_mw)
 
     return list(map(shown, history))
+
+
+def falls_of(event: Commitment, meter: MeterTrace) -> list[AskedFall]:
+    """A drop from a grid's own baseline also asks for all that the scope drew above that."""
+    sent, above_mw = event.sent, 0.0
+    if (given_mw := event.answer.request.baseline_mw) is not None:
+        before_w = meter.between(sent.t_s - BASELINE_S, sent.t_s).power_w(sent.part)
+        above_mw = max(float(before_w.mean()) / 1e6 - given_mw, 0.0)
+    return [replace(fall, drop_mw=fall.drop_mw + above_mw) for fall in event.falls]
 
 
 def with_disowned(history: list[Line], disowned: list[InstanceStop]) -> list[Line]:

@@ -1,0 +1,70 @@
+"""A booked event's timers on a site with `ramp_mw_per_min`, whose relays may not shed all at once.
+
+With no leader, leases end at the pace of the event's glide and so do most of its work. The timers
+add only what is missing: they cap the servers whose turns would come too late, and they pause jobs
+a stair at a time where caps are not enough. Nothing rises without a leader, so all of this counts
+from the orders that have been given.
+"""
+
+from math import ceil
+
+import numpy as np
+from msgspec.structs import replace
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, excess, sum_by
+from wattlease.control.bounds.cover import cover_w, unspent
+from wattlease.control.limits import Limit
+from wattlease.control.plan.levels import levels
+from wattlease.control.plan.shedding import Shed
+from wattlease.control.power.ladder import Ladder
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.minute_ramp import MINUTE_S
+from wattlease.model.triggers import Timer
+
+
+def in_stairs(timer: Timer, ladder: Ladder, limit: Limit, view: SiteSnapshot) -> list[Timer]:
+    """`timer` would meet the limit in one step, from every job's full draw."""
+    site, graces = view.inventory.site, view.envelope.server_table.graces
+    if not ramp_limit.has_minute_limit(site) or graces is None:
+        return [timer]
+    every_cap = replace(timer, rung=-ceil(graces.longest_s))
+    if not graces.chosen:
+        return [timer, every_cap]
+    inside, its = view.inventory.within(limit.scope) & view.controlled, levels(limit, view)
+    capped_w = _capped_w(view) * inside * (1 - view.ratings.cap_fail_rate)
+    pause_rungs = ladder.rungs[:, 0].astype(np.intp)
+    paused_w = _paused_w(view) * (inside & (pause_rungs > 0))
+    if (needed_w := Shed(view).settled_w(its) - its.aim_w) <= its.band_w:
+        return []
+    # Cover for servers that may be cut off as well is a step of its own, unless the fall is steep.
+    steep = needed_w > ramp_limit.minute_w(site) * (limit.due - view.now) / MINUTE_S
+    lost_w = cover_w(capped_w + paused_w * (needed_w > capped_w.sum()), unspent(view))
+    needed_w += lost_w if steep else min(lost_w, ramp_limit.usual_move_w(site))
+    order = np.argsort(graces.extra_s, kind="stable")
+    sums_w = np.cumsum(capped_w[order], dtype=float)
+    if needed_w <= sums_w[-1]:
+        return [
+            replace(timer, rung=-ceil(graces.extra_s[order[sums_w.searchsorted(needed_w)]]) - 1)
+        ]
+    climbed_w = np.cumsum(sum_by(pause_rungs, paused_w, int(pause_rungs.max()) + 1))
+    needed_w = min(needed_w - sums_w[-1], climbed_w[-1])
+    stairs_w = np.linspace(0, needed_w, ceil(needed_w / ramp_limit.usual_move_w(site)) + 1)[1:]
+    early_s = (needed_w - stairs_w) / ramp_limit.fall_pace_w_per_s(site) * (not steep)
+    stairs = dict(zip(climbed_w.searchsorted(stairs_w).tolist(), early_s.tolist(), strict=True))
+    return [
+        *(replace(timer, from_s=timer.from_s - s, rung=n) for n, s in stairs.items()),
+        every_cap,
+    ]
+
+
+def _capped_w(view: SiteSnapshot) -> Floats:
+    """What its lowest cap takes from each server."""
+    level_w = view.draws.level_w
+    return excess(level_w(view.cap_w, view.run) - level_w(view.least_cap_w, view.run))
+
+
+def _paused_w(view: SiteSnapshot) -> Floats:
+    """What a pause takes from each running server, once it has its lowest cap."""
+    cap_w = view.inventory.min_cap_w
+    return excess(view.draws.running_w(cap_w) - view.draws.stopped_w(cap_w)) * view.run

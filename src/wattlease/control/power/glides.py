@@ -1,0 +1,110 @@
+"""Spreading the fall to an event's target over time, on a site with `ramp_mw_per_min`.
+
+A *glide* is a limit that nobody was promised. It sinks evenly, and arrives at its event's target
+when shedding would otherwise begin, so the event keeps all of its lead for faults. It begins as
+late as the usual pace allows. If that is already past, it begins now and is as steep as it must be.
+"""
+
+from dataclasses import replace
+from itertools import takewhile
+from typing import NamedTuple
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.limits import Limit, LimitId, with_pursuits
+from wattlease.control.plan.levels import levels
+from wattlease.control.plan.shedding import Shed
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.floor_cache import most_w
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+STEP_S = 1.0
+"""A glide sinks this often. Each step costs a new plan."""
+PART = -(10**7)
+"""No part of an event has this place, so no other limit has a glide's identity."""
+REACH_S = 30.0
+"""A line that is further above its scope than it sinks in this time can bind no rise."""
+
+
+class _Height(NamedTuple):
+    at: LeaseTime
+    level_w: float
+    """Where the glide had brought its scope by then."""
+    present_w: float
+    """Where the scope was, which lags since jobs are lowered whole."""
+
+
+class Glides:
+    def __init__(self, commitments: Commitments) -> None:
+        self._commitments = commitments
+        self._stepped_at, self._version = LONG_AGO, -1
+        self._heights: dict[LimitId, _Height] = {}
+        self.limits: list[Limit] = []
+        """The lowest glide of each scope, for the governor."""
+        self.ahead: list[Limit] = []
+        """The limits that are near enough for their falls to have to begin, the first due first."""
+
+    def with_promises(self, now: LeaseTime) -> list[Limit]:
+        """All that the governor works to, the first due first."""
+        governed = self._commitments.governed(now)
+        return sorted([*governed, *self.limits], key=lambda x: x.due) if self.limits else governed
+
+    def step(self, view: SiteSnapshot) -> None:
+        now, version = view.now, self._commitments.version
+        if not ramp_limit.has_minute_limit(site := view.inventory.site):
+            return
+        if now < self._stepped_at + STEP_S and version == self._version:
+            return
+        self._stepped_at, self._version = now, version
+        self.ahead = self._ahead(view, pace_w := ramp_limit.fall_pace_w_per_s(site))
+        # The falls of different scopes add up at the site's meter, so they share the pace.
+        pace_w /= max(len({x.scope for x in self.ahead}), 1)
+        heights, lowest = self._heights, dict[int, Limit]()
+        self._heights = {}
+        for limit in self.ahead:
+            glide = self._glide(limit, view, heights.get(limit.identity), pace_w)
+            if glide and glide.target_w <= lowest.get(limit.scope, glide).target_w:
+                lowest[limit.scope] = glide
+        self.limits = list(lowest.values())
+
+    def _ahead(self, view: SiteSnapshot, pace_w: float) -> list[Limit]:
+        """One that follows a lower target in its scope is left out, since its line is higher."""
+        commitments, now = self._commitments, view.now
+        slowest_w = pace_w / (view.inventory.halls + 1)
+        horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
+        near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
+        ahead, lowest_w = [], dict[int, float]()
+        for limit in sorted(with_pursuits(near + commitments.moving.limits), key=lambda x: x.due):
+            if limit.due <= now or limit.target_w >= lowest_w.get(limit.scope, float("inf")):
+                continue
+            lowest_w[limit.scope] = limit.target_w
+            left_s = limit.due - commitments.lead_s - now
+            if limit.target_w + slowest_w * max(left_s, 0) < most_w(view, limit.scope):
+                ahead.append(limit)
+        return ahead
+
+    def _glide(
+        self, limit: Limit, view: SiteSnapshot, last: _Height | None, pace_w: float
+    ) -> Limit | None:
+        """Levels here are aims, which lie a little under targets. None if it binds nothing yet."""
+        now, lead_s = view.now, self._commitments.lead_s
+        # With so much slack no cover is shed for it, and with a whole lead caps have time to act.
+        glide = replace(limit, due=now + lead_s, end=now + 2 * lead_s, before_s=0.0, part=PART)
+        glide = replace(glide, slack_w=most_w(view, limit.scope), ordered_w=None, promised=False)
+        its, end_w = levels(glide, view), levels(limit, view).aim_w
+        present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
+        usual_w = ramp_limit.usual_move_w(view.inventory.site)
+        # If faults have kept the scope up, the rest of its fall gets the rest of the time.
+        if last is None or present_w > last.present_w + its.band_w + usual_w:
+            last = _Height(now, present_w, present_w)
+        even_w = end_w + (last.level_w - end_w) * left_s / max(left_s + now - last.at, 1e-9)
+        aim_w = max(end_w + pace_w * left_s, even_w)
+        if aim_w > present_w + REACH_S * pace_w:
+            return None
+        self._heights[limit.identity] = _Height(now, min(aim_w, max(present_w, even_w)), present_w)
+        above_w = aim_w - its.aim_w
+        return replace(
+            glide, target_w=glide.target_w + above_w, baseline_w=glide.baseline_w + above_w
+        )

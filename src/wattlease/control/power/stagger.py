@@ -1,0 +1,114 @@
+"""Choosing each lease's grace, so that a site that loses its leader falls at an even pace.
+
+The units stand in a queue. A unit's grace is the time that all those up to it take to fall from
+their present draws to their safe caps. Those that are worth least go first, so a short outage costs
+little. Those under a coming limit go before all others, so that their scope keeps to its glide.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, excess, select
+from wattlease.control.decisions import Decisions
+from wattlease.control.limits import Limit
+from wattlease.control.ramp.minute import bound_for_w
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.drafts import draft_for
+from wattlease.control.servers.graces import Graces
+from wattlease.control.servers.shadow import TAKER, change_of
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
+from wattlease.model.spreading import spread_evenly
+from wattlease.model.timing import LeaseTime
+
+EVERY_S = 1.0
+WORTH_SENDING_S = 1.0
+"""New graces cost every relay a table, so they wait until one has moved by this much."""
+
+
+@dataclass(eq=False)
+class Stagger:
+    allocations: Allocations
+    server_table: ServerTable
+    decisions: Decisions
+    calm: Callable[[LeaseTime], bool]
+    """Whether a new term would cost no commitment any of its time."""
+    _chosen_at: LeaseTime = LONG_AGO
+
+    def tick(self, view: SiteSnapshot, ahead: list[Limit]) -> None:
+        """`ahead` has the limits that will soon be due, the first due first."""
+        graces, now = self.server_table.graces, view.now
+        if graces is None or now < self._chosen_at + EVERY_S:
+            return
+        self._chosen_at = now
+        extra_s, taper_s = graces_for(view, graces, ahead)
+        if not graces.chosen or np.abs(extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
+            self.server_table.stagger(graces.replaced_by(extra_s, taper_s, now))
+        self._forget_former_grace(now)
+
+    def _forget_former_grace(self, now: LeaseTime) -> None:
+        """Once no lease from before this term can be left, the log need not allow for any."""
+        site = self.allocations.inventory.site
+        over_at = self.server_table.since + site.self_cap_s(site.ratings)
+        if site.former_grace_s and now > over_at and self not in self.decisions and self.calm(now):
+            site = replace(site, former_grace_s=0.0)
+            if not draft_for(site, self.allocations).unfinished:
+                change = change_of(site, self.allocations.ledger, "the longer leases have ended")
+                self.decisions.decide(self, change, TAKER)
+
+
+def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit]) -> tuple[Floats, Floats]:
+    """By server: its grace, and the part of that in which it tapers its cap."""
+    site, units = view.inventory.site, view.units
+    extra_s: Floats
+    if not ramp_limit.has_minute_limit(site):
+        extra_s = taper_s = np.zeros(view.inventory.count)
+    else:
+        pace_w, order = ramp_limit.fall_pace_w_per_s(site), _queue(view, ahead)
+        each_s = lapse_falls_w(view) / pace_w
+        # A new leader cannot know a silent server's grace, and takes its place for the best guess.
+        lapsing = np.flatnonzero(view.silent & given.chosen)
+        fixed = view.envelope.standing.heard[lapsing] + given.extra_s[lapsing] - view.now
+        fixed_s, each_s[lapsing] = each_s[lapsing], 0.0
+        turn_s, ends_s = units.sum(each_s), np.empty(units.count)
+        ends_s[order] = _around(np.cumsum(turn_s[order]), fixed, fixed_s)
+        ends_s *= min(site.needed_grace_s / max(ends_s.max(initial=0), 1e-9), 1.0)
+        extra_s = np.minimum(units.spread(ends_s), site.needed_grace_s).astype(float)
+        # A server whose cap fails cannot taper, so it falls as its turn begins.
+        extra_s = excess(extra_s - units.spread(turn_s) * view.draws.capless)
+        tapers = turn_s > view.ratings.cap_check_s
+        taper_s = np.minimum(units.spread(turn_s * tapers), extra_s)
+    kept = view.silent & given.chosen
+    return np.where(kept, given.extra_s, extra_s), np.where(kept, given.taper_s, taper_s)
+
+
+def lapse_falls_w(view: SiteSnapshot) -> Floats:
+    """How far each server falls as its lease ends. One whose cap fails pauses its job instead."""
+    draws = view.likely.with_capless(view.draws.capless)
+    runs_on = view.run & ~(view.draws.capless & view.allocations.pausable)
+    left_w = select(draws.capless, draws.level_w(view.cap_w, runs_on), view.inventory.safe_cap_w)
+    return excess(bound_for_w(view) - left_w)
+
+
+def _queue(view: SiteSnapshot, ahead: list[Limit]) -> Ints:
+    """Units of one weight are shuffled, so that no rack's leases all end together."""
+    units = view.units
+    spared = [~units.within(scope) for scope in dict.fromkeys(x.scope for x in ahead)]
+    return np.lexsort((spread_evenly(units.heads), units.weight, *reversed(spared)))
+
+
+def _around(ends_s: Floats, fixed: Floats, fixed_s: Floats) -> Floats:
+    """These ends of turns, put off by the turns of silent servers, which nothing can move.
+
+    Each of those ends at its time in `fixed`, and is as long as `fixed_s` says.
+    """
+    order = np.argsort(fixed, kind="stable")
+    order = order[fixed[order] > 0]
+    taken_s = np.append(0.0, np.cumsum(fixed_s[order]))
+    free_s = np.maximum.accumulate(fixed[order] - taken_s[1:])
+    put_off_s: Floats = ends_s + taken_s[free_s.searchsorted(ends_s)]
+    return put_off_s

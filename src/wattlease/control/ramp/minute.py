@@ -1,0 +1,118 @@
+"""The book's second window: how far the site may still rise under `ramp_mw_per_min`.
+
+A second's window adds up the rises that were granted. Over a minute that would be far too strict,
+since a plan lowers one job to raise another many times in a minute. So this window keeps the site's
+level, and holds it under a line that climbs from each of the last minute's 10 s means.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, between, excess, fitting, select
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.minute_ramp import LARGEST_STEP, MEAN_S, MINUTE_S, RISE_SHARE, USUAL_STEP
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime
+
+LASTING = Cause.RAISE, Cause.BOOT, Cause.OTHER_SCHEDULER
+"""The other rises are over in seconds. They ask for no room, and count once meters show them."""
+
+
+def steady_w(view: SiteSnapshot) -> Floats:
+    """Each server's draw now, less the part of it that its job's swing explains."""
+    standing, draw_w = view.envelope.standing, view.estimate_w
+    usual_w = view.likely.level_w(standing.cap_w, standing.running)
+    swing_w = view.likely.swing_w(standing.cap_w, standing.running) * view.envelope.metered
+    return between(usual_w, draw_w - swing_w, draw_w + swing_w)
+
+
+def bound_for_w(view: SiteSnapshot) -> Floats:
+    """The same, once the orders that it has been given have landed."""
+    standing = view.envelope.standing
+    landed = view.envelope.metered & (view.run == standing.running)
+    landed &= np.abs(view.cap_w - standing.cap_w) < 1
+    moving = view.controlled & ~landed
+    return select(moving, view.likely.level_w(view.cap_w, view.run), steady_w(view))
+
+
+class MinuteWindow:
+    def __init__(self, site: Site) -> None:
+        self._limit_w = ramp_limit.minute_w(site)
+        self._shown_s = site.ratings.cap_check_s + site.timing.renew_s
+        """A rise shows in the leader's readings within this long of its beginning."""
+        self._levels: deque[tuple[LeaseTime, float]] = deque()
+        """About one for each second, oldest first."""
+        self._level_w = np.inf
+        """Where the site is bound for, with all that has been granted."""
+        self._unordered: list[tuple[LeaseTime, float]] = []
+        """Rises that no order marks, such as boots, until readings must have shown them."""
+
+    def inherit(self, levels: Iterable[tuple[LeaseTime, float]]) -> None:
+        """The servers' power in the seconds before this leader's first look, oldest first."""
+        self._levels = deque(levels)
+
+    def follow(self, view: SiteSnapshot) -> None:
+        # A job that has never run freely may want all that a new cap allows.
+        unknown = view.controlled & view.run & ~view.measured & ~view.verified
+        unknown |= view.envelope.standing.rising & ~view.measured
+        bound_w = bound_for_w(view)
+        bound_w = bound_w + excess(view.cap_w - bound_w) * unknown
+        self.note(float(steady_w(view).sum(dtype=float)), float(bound_w.sum(dtype=float)), view.now)
+
+    def note(self, present_w: float, bound_w: float, now: LeaseTime) -> None:
+        """The site's level now, and what it will be once the orders under way have landed."""
+        levels = self._levels
+        if not levels or int(now) != int(levels[-1][0]):
+            levels.append((now, present_w))
+        # Readings show a fall late, and a mean that is put too high would make too much room.
+        levels[-1] = levels[-1][0], min(levels[-1][1], present_w, bound_w)
+        while levels[0][0] < now - MINUTE_S - MEAN_S:
+            levels.popleft()
+        self._unordered = [each for each in self._unordered if now < each[0]]
+        self._level_w = bound_w + sum(rise_w for _, rise_w in self._unordered)
+
+    def fitting(self, claims: RiseClaims, now: LeaseTime) -> int:
+        """How many of these fit, from the front. A promise, or a gap in the slices, cannot wait."""
+        if claims.cause not in LASTING or claims.priority > Priority.ORDINARY or not len(claims):
+            return len(claims)
+        each_w = claims.watts.sum(axis=0)
+        first_w = each_w[0] if claims.unit is None else each_w[claims.unit == claims.unit[0]].sum()
+        count = fitting(each_w, self.room_w(float(first_w), now))
+        if claims.unit is None or count == len(claims):
+            return count
+        return int(np.argmax(claims.unit == claims.unit[count]))  # A gang goes whole.
+
+    def add(self, claims: RiseClaims, count: int) -> None:
+        """The first so many of these have been granted."""
+        if claims.cause in LASTING:
+            self._level_w += (rise_w := float(claims.watts[:, :count].sum()))
+            if claims.cause != Cause.RAISE:
+                self._unordered.append((claims.latest + self._shown_s, rise_w))
+
+    def room_w(self, step_w: float, now: LeaseTime) -> float:
+        """What may rise now, if the first rise is of this size.
+
+        A minute has room for one step and an even climb, so a larger step has a flatter line.
+        """
+        if not self._levels:
+            return 0.0
+        at, level_w = np.array(self._levels).T
+        first, count = at.searchsorted(at - MEAN_S, side="right"), np.arange(1, len(at) + 1)
+
+        def means(values: Floats) -> Floats:
+            sums: Floats = np.append(0.0, np.cumsum(values))
+            return (sums[count] - sums[first]) / (count - first)
+
+        step_w = max(step_w, USUAL_STEP * self._limit_w)
+        climb_w = RISE_SHARE * self._limit_w - min(step_w, LARGEST_STEP * self._limit_w)
+        lines_w = means(level_w) + step_w + climb_w * means(now - at) / MINUTE_S
+        # Just after a fall, the lowest mean is still to come: it has the last few seconds, and then
+        # the new level. So the shorter a dip has been, the further the site may come back from it.
+        seconds = np.arange(1, min(len(at), MEAN_S) + 1)
+        swing_w = step_w + climb_w * MEAN_S / 2 / MINUTE_S
+        coming_w = (np.cumsum(level_w[::-1][: len(seconds)]) + MEAN_S * swing_w) / seconds
+        return max(float(min(lines_w.min(), coming_w.min())) - self._level_w, 0.0)

@@ -1,0 +1,50 @@
+"""The time that each server gets on top of its lease, on a site with `ramp_mw_per_min`."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints
+from wattlease.control.frozen import freeze
+from wattlease.model.leases import GRACE_FIELDS
+from wattlease.model.timing import LeaseTime
+
+GRACE = np.dtype(GRACE_FIELDS)
+
+
+class Graces(NamedTuple):
+    """By server. `Grace`, which a lease carries, explains the first two."""
+
+    extra_s: Floats
+    taper_s: Floats
+    former_until: Floats
+    """The latest time that an earlier grace reaches, counted from when it was replaced."""
+    longest_s: float
+    chosen: bool = False
+    """Until this leader has chosen any, it sends none, and servers keep the leases they have."""
+
+    @classmethod
+    def inherited(cls, count: int, longest_s: float, now: LeaseTime) -> "Graces":
+        """The last leader may have given any server the longest."""
+        none_s, until = freeze(np.zeros(count)), freeze(np.full(count, now + longest_s))
+        return cls(none_s, none_s, until, longest_s)
+
+    def replaced_by(self, extra_s: Floats, taper_s: Floats, now: LeaseTime) -> "Graces":
+        """A server may never hear of a shorter grace, so each lease still counts to its end."""
+        if extra_s.max(initial=0) > self.longest_s:
+            raise ValueError("a grace is longer than the log allows")
+        until = np.maximum(
+            self.former_until, np.where(extra_s < self.extra_s, now + self.extra_s, 0)
+        )
+        return Graces(freeze(extra_s), freeze(taper_s), freeze(until), self.longest_s, chosen=True)
+
+    def put_off(self, renewed_by: Floats) -> Floats:
+        """From when a lease with no grace would count, to end as late as these servers' can."""
+        known = np.maximum(renewed_by + self.extra_s, self.former_until)
+        return np.minimum(known, renewed_by + self.longest_s)
+
+    def packed(self, servers: Ints) -> bytes:
+        """What follows the orders in the table of the relay that serves these."""
+        rows = np.empty(len(servers), GRACE)
+        rows["extra_s"], rows["taper_s"] = self.extra_s[servers], self.taper_s[servers]
+        return rows.tobytes() if self.chosen else b""

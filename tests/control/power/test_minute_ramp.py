@@ -1,0 +1,151 @@
+"""`ramp_mw_per_min` on a small simulated site, judged by its plant's true power."""
+
+import numpy as np
+import pytest
+
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease_lab.checks.minute_ramp import largest_change
+from wattlease_lab.record import DrillRecord, MeterTrace
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+
+pytestmark = pytest.mark.full
+
+LIMIT_MW = 0.02
+FULL_MW, SAFE_MW = 0.122, 0.093
+"""So the site needs over two minutes to fall to its safe caps."""
+
+
+def gentle_site(halls=1, mw_per_min=LIMIT_MW, **tables):
+    layout = {"ramp_mw_per_min": mw_per_min, "halls": halls}
+    live = LiveSite(layout=layout, physics=PhysicsSettings(cap_stuck_share=0), **tables)
+    assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
+    return live
+
+
+def largest_change_mw(live):
+    meter = MeterTrace.from_rows([sample.values() for sample in live.cluster.samples])
+    return largest_change(DrillRecord(meter, []), LIMIT_MW).counted_mw
+
+
+def kill(processes):
+    for process in processes:
+        process.kill()
+
+
+def revive(processes):
+    for process in processes:
+        process.revive()
+
+
+@pytest.mark.parametrize("jobs", [JobGroup("work", 20), JobGroup("work", 1, nodes=20)])
+def test_with_no_controller_it_falls_as_status_said_and_climbs_back_within_the_limit(jobs):
+    live = gentle_site(jobs=(jobs,))
+    fall = live.status().leaderless_fall
+    kill(live.cluster.controllers)
+    live.wait(4 + fall.within_s / 2)
+    assert FULL_MW - live.power_mw() == pytest.approx(fall.mw / 2, rel=0.15)
+    live.wait(6 + fall.within_s / 2)
+    assert live.power_mw() == pytest.approx(SAFE_MW)
+    revive(live.cluster.controllers)
+    live.wait(150)
+    assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_restarting_every_agent_drops_nothing():
+    live = gentle_site()
+    kill(agents := [server.agent for server in live.cluster.servers])
+    live.wait(2)
+    revive(agents)
+    live.wait(20)
+    assert min(x.site_w for x in live.cluster.samples if x.t_s > 0) > 0.99e6 * FULL_MW
+
+
+def test_a_booked_event_is_spread_over_the_time_that_it_needs_through_a_failover():
+    live = gentle_site()
+    answer = live.event("e", 10, hold_s=10, notice_s=170, drop_mw=0.025)
+    live.wait(35)
+    assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
+    live.wait(70)
+    live.cluster.leader().kill()
+    live.assert_kept(answer)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_an_event_with_too_little_time_uses_all_of_it():
+    live = gentle_site()
+    answer = live.event("e", 54, hold_s=5, drop_mw=0.025)
+    live.wait(21)
+    assert FULL_MW - live.power_mw() == pytest.approx(0.0125, abs=0.003)
+    live.assert_kept(answer)
+
+
+def test_two_halls_events_share_the_pace():
+    live = gentle_site(halls=2)
+    terms = {"hold_s": 10, "notice_s": 130, "drop_mw": 0.012}
+    for answer in [live.event(f"e{hall}", 10, hall=hall, **terms) for hall in "01"]:
+        live.assert_kept(answer)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+@pytest.mark.parametrize(
+    ("drop_mw", "hall", "time_s"), [(0.008, None, 45), (0.01, "1", 60), (0.045, None, 230)]
+)
+def test_a_booked_event_is_met_gently_with_every_controller_dead(drop_mw, hall, time_s):
+    live = gentle_site(halls=2)
+    answer = live.event("e", time_s, hold_s=10, hall=hall, drop_mw=drop_mw)
+    live.wait(5)
+    kill(live.cluster.controllers)
+    live.wait(time_s + 20)
+    assert live.window_mw(answer.due, answer.end, hall).max() <= answer.target_mw
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_a_steep_booking_is_met_with_every_controller_dead_and_takes_little_more():
+    live = gentle_site(mw_per_min=0.016)
+    answer = live.event("e", 25, hold_s=5, drop_mw=0.015)
+    live.wait(2)
+    kill(live.cluster.controllers)
+    live.wait(30)
+    power_mw = live.window_mw(answer.due, answer.end)
+    assert answer.target_mw - 0.006 < power_mw.min() <= power_mw.max() <= answer.target_mw
+
+
+def test_each_leader_counts_a_cut_off_servers_lease_to_its_end():
+    live = gentle_site()
+    server = live.cluster.servers[int(np.argmax(live.leader.server_table.graces.extra_s))]
+    live.cluster.network.cut.update([server.name])
+    for second in range(200):
+        live.wait(1)
+        if second == 30:
+            live.cluster.leader().kill()
+            live.wait(3)
+        if server.oracle.cap_w == server.kind.min_cap_w:
+            break
+        view = live.leader.view()
+        assert view.lapse_at[server.index] > view.now
+    assert 110 < second < 135
+
+
+def test_the_log_allows_for_the_long_leases_until_they_have_ended():
+    live = gentle_site(changeable=True)
+    longest_s = live.site_in_force().longest_grace_s
+    assert live.apply(ramp_mw_per_min=None).applied
+    live.wait(longest_s)
+    assert live.site_in_force().longest_grace_s == longest_s > 0
+    live.wait(20)
+    assert live.site_in_force().longest_grace_s == 0
+    kill(live.cluster.controllers)
+    live.wait(10)
+    assert live.power_mw() == pytest.approx(SAFE_MW, rel=0.02)
+
+
+def test_another_schedulers_starts_wait_for_the_minute_too():
+    live = LiveSite(
+        sections={"slurm": {}}, layout={"ramp_mw_per_min": LIMIT_MW}, jobs=(JobGroup("work", 5),)
+    )
+    live.ask(api.ReportOccupancy([]))
+    assert live.status().holding_starts
+    granted = [live.ask(api.ReserveStart("work", 1)).granted for _ in range(5)]
+    assert granted[0] and sum(granted) * 0.0035 < LIMIT_MW / 2
