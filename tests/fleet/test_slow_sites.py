@@ -13,15 +13,28 @@ from wattlease.model.shares import HOLD_PREFIX
 from wattlease_lab.backends.simulated.network import NetworkConditions
 
 
+def hold_back_answers(fleet, for_s):
+    late = NetworkConditions(
+        node="site-0",
+        receivers=frozenset(each.name for each in fleet.fleet.controllers),
+        held_until=fleet.world.now + for_s,
+    )
+    fleet.fleet.network.conditions.append(late)
+
+
+@pytest.mark.parametrize(("slow_s", "result"), [(4.0, "accepted"), (9.0, "refused")])
+def test_a_site_that_the_event_needs_gets_half_the_deadline_to_answer(slow_s, result):
+    fleet = LiveFleet(weights=(1, 1))
+    hold_back_answers(fleet, slow_s)
+    asked_s = fleet.world.t_s
+    assert fleet.event(drop_mw=0.06).result == result
+    assert fleet.world.t_s - asked_s < 5.5
+
+
 @pytest.mark.parametrize(("slow_s", "holds"), [(0.0, 2), (1.0, 1)])
 def test_a_second_split_spares_a_site_that_was_slow_with_the_first(slow_s, holds):
     fleet = LiveFleet(weights=(1, 1, 1, 1), sizes=(20, 1, 20, 20))
-    answers_late = NetworkConditions(
-        node="site-0",
-        receivers=frozenset(each.name for each in fleet.fleet.controllers),
-        held_until=fleet.world.now + slow_s,
-    )
-    fleet.fleet.network.conditions.append(answers_late)
+    hold_back_answers(fleet, slow_s)
     fleet.cut(1)
     answer = fleet.accepted(drop_mw=0.08)
     events = fleet.sites[0].leader().core.state.events

@@ -85,8 +85,8 @@ class ShareTalks:
             if (choice := self._agreed(asked, has_cover, now)) is not None:
                 return choice
         self._ask_again(now)
-        overdue = (site for site, at in self._asked_at.items() if now - at > PROMPT_S)
-        self._slow.update(filter(self._owes_answer, overdue))
+        long_asked = (site for site, at in self._asked_at.items() if now - at > PROMPT_S)
+        self._slow.update(filter(self._owes_answer, long_asked))
         in_time = now < self._began_at + LONGEST_S
         if in_time and any(self._is_awaited(site, now) for site in self._asked_at):
             return None
@@ -180,16 +180,21 @@ class ShareTalks:
         return self._owes_quote(site) or any(self._is_open(site, hold) for hold in newest)
 
     def _is_awaited(self, site: str, now: LeaseTime) -> bool:
-        """A short deadline must leave time for another split."""
         if site not in self._sites.contacts or not self._owes_answer(site):
             return False
         asked_at, heard_at = self._asked_at[site], self._sites.contacts[site].heard_at
         silent = now - max(asked_at, heard_at) > SILENT_S
-        return not silent and now - asked_at < min(SLOW_S, self._left_s / 2)
+        return not silent and not self._is_overdue(site, now)
+
+    def _is_overdue(self, site: str, now: LeaseTime) -> bool:
+        """A short deadline must leave time for another split."""
+        return now - self._asked_at[site] >= min(SLOW_S, self._left_s / 2)
 
     def _may_yet_help(self, contact: SiteContact, now: LeaseTime) -> bool:
+        """A very large site may answer nothing, not even polls, for the seconds that it sheds."""
         return contact.is_awaited(now) or (
-            self._owes_answer(contact.name) and contact.in_reach(now)
+            self._owes_answer(contact.name)
+            and (contact.in_reach(now) or not self._is_overdue(contact.name, now))
         )
 
     def _agreed(self, asked: Choice, has_cover: bool, now: LeaseTime) -> Choice | None:
