@@ -386,12 +386,12 @@ def run_member(
         controller.checker.certified(certificate_ends, certificates.expiry(authority))
         running.append(controller)
         with closing(controller):
+            keep_warm(working_bytes)
             await controller.listen(own.address)
             api = await serve(controller, own.api, tls)
             tasks = [start_task(_adopt_tokens(controller)), start_task(controller.check_self())]
             tasks += [start_task(service(controller)) for service in services]
             gc.freeze()
-            keep_warm(working_bytes)
             log("started", role="controller", cluster=keys.cluster_id, generation=keys.current)
             await stop.wait()
         for task in tasks:

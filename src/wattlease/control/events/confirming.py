@@ -60,6 +60,10 @@ class Confirmer:
         """There are new answers, or new orders."""
         self.wake_at = now
 
+    def rest(self) -> None:
+        """No answer is awaited. Each sum holds two views, whose memory the next rounds can use."""
+        self._grounds, self._awaited, self.confirmed_by = None, [], (LONG_AGO, [])
+
     def tick(self, now: LeaseTime) -> None:
         self.wake_at, last = now + LULL_S, self._observer.last_look()
         if self._events.is_out_of_time(now):
