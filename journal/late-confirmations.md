@@ -55,3 +55,26 @@ The same drill ran with and without that, side by side on 4 cores each, with six
 
 Neither refused, so this shows more margin, and does not show that the refusals are gone. Two of the three earlier ones had a step of 0.15 s in their last half second. I guessed at the search for shifts to fill late servers' gaps,
 and the second run also forbade those. But no profile of the first showed that search, so that part was dropped. The slow step is not traced.
+
+## Offering only what can be confirmed
+
+With the native module, `thin` at 7,200 servers on two cores still refused 4 of 16 offers. The other twelve took 0.38 to 0.94 s. The site's own probe for reserves put an order to every server at 1.1 s,
+so the leader could have known that it was offering more than it could confirm.
+
+| option | verdict |
+| --- | --- |
+| Accept just after the deadline, from answers that are dated before it | A grid needs its answer before the deadline, and the drills require that |
+| Accept once the relays have their tables | An event would be accepted and missed when over 5% of the servers had just been cut off |
+| Scale the offer by the share of servers that can answer | The first shot takes the cheapest jobs first, which are on the smallest servers. So half the drop takes far more than half the orders |
+| Leave out the servers that give the most, as cover for cut-off ones does | Safe whatever the shot chooses, but a few thousand GPU servers are most of the offer |
+| **Leave out those that give the least, and have the first shot spare the same ones** | Chosen. With arrays at 7,200 servers, 38% of the servers still give 70% of the offer |
+
+The pace is that of the probe that reserves already had, so there is one measurement and one log entry. It is now also made for offers, on sites of 2,000 servers or more. An offer counts on half of it.
+
+Three things were wrong with the first version, and traces of real runs showed them:
+
+- **A round in the middle of the wait undid it.** At 0.75 s, with 1,377 answers missing, a round's plan gave new orders, and 2,464 were missing again. No round now begins in an answer's first second.
+- **Probes ran while thousands of raises were going out.** They measured the raises, and slowed them. One run at 7,200 servers never recovered, though the machine was then also far busier. A probe now waits until nothing is being raised.
+- **Three probes in a row** kept slow relays from renewals for seconds, in the simulator, and the baseline became too unsure for any offer. They are now 1.5 s apart.
+
+No measurement can foresee CPU that is taken away after it. One trace has no answer at all in its first 0.75 s, where the same site had needed 0.2 to 0.5 s in all. That is a stall of every relay, which the guarantees exclude.
