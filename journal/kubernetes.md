@@ -56,8 +56,17 @@ And pods from before the policy are only capped, until they are annotated or rep
 The same miss had three more ways in, all from reading the code. A gang whose peer has gone becomes unready, or crashes and restarts, and both thawed it. Now only a restart that a probe times is thawed,
 and a gang with such a probe is never counted on for slices. And a pod that is deleted by force vanishes from the API server while it still runs, so a slicer keeps hold of its cgroup.
 
-## Left open
-
 Lone pods were still thawed when they restarted against a probe, and any pod when its kubelet ended it. [Sliced for life](pods-sliced-for-life.md) ends that, and with it the rules above for restarts and for gangs with probes.
 
-Pods that were already waiting for a node when the gate closed start unasked. Holding them needs a taint, with a right to patch nodes, and would hold other namespaces' pods too.
+## Pods that already wait for a node
+
+A gate can be added only as a pod is created. So a backlog from before the gate closed started unasked, as soon as a node had room. A busy cluster always has one, and a large gang that ended in a deep event would be replaced at once by load that no offer had counted.
+
+| option | |
+| --- | --- |
+| A taint, which granted pods tolerate | It needs the right to patch nodes, holds other namespaces' pods too, and a blanket toleration passes it. |
+| Take the whole backlog out of every offer | A long queue would leave nothing to offer. |
+| Refuse every binding but those of granted pods | A binding does not show its pod, so DaemonSets' pods would wait for the adapter too. |
+| **Refuse the bindings of pods that the adapter lists** | Chosen. It needs no new right, and the list is written in the same patch that closes the gate. |
+
+The refusal also tells the adapter which pods have found a node, so it asks the leader only for those. The scheduler tries such a pod again within 10 s. A held pod of high priority can still preempt others before it is refused.

@@ -16,7 +16,8 @@ metadata:
   namespace: wattlease
   annotations: {kubernetes.io/service-account.name: adapter}
 ---
-# The gate is closed to the namespaces that the adapter lists here, under `namespaces`.
+# The gate is closed to the namespaces that the adapter lists here, under `namespaces`,
+# and to the waiting pods that it lists under `held`.
 # Under `least-run.NAMESPACE` it says how deep that namespace's slices go, for grace.yaml.
 apiVersion: v1
 kind: ConfigMap

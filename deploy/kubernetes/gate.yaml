@@ -83,3 +83,34 @@ spec:
   policyName: wattlease-guard
   validationActions: [Deny]
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
+---
+# A pod that already waits for a node cannot be gated. The adapter lists it in the same ConfigMap,
+# by the start of its uid, and the scheduler may not bind it to a node until it is off that list.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: wattlease-hold}
+spec:
+  failurePolicy: Fail
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    namespaceSelector:
+      matchExpressions:
+        - {key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, wattlease]}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods/binding, bindings], operations: [CREATE]}
+  matchConditions:
+    - name: gate-is-closed
+      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+    - name: names-its-pods-uid
+      expression: size(object.metadata.?uid.orValue('')) >= 13
+  validations:
+    - message: wattlease holds this pod until the site has power for it
+      expression: "!params.data.?held.orValue('').contains(object.metadata.uid.substring(0, 13))"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: wattlease-hold}
+spec:
+  policyName: wattlease-hold
+  validationActions: [Deny]
+  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}

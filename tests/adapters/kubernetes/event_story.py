@@ -177,6 +177,7 @@ class EventStory:
         kubectl("wait", "--for=condition=Ready", "pods", "--all", "--timeout=120s")
         eventually(self.gang_steps, 120)
         eventually(lambda: client.jobs(state="running").total == SERVERS)
+        create(job("backlog", spec(work(2), nodeSelector={"has": "room"})))
         self._note_pods()
 
     def _accept(self) -> None:
@@ -211,6 +212,7 @@ class EventStory:
         create(job("timed", self._spec(work(25)), activeDeadlineSeconds=45))
         own_deadline = self._spec(work(12), activeDeadlineSeconds=35, restartPolicy="Never")
         create(pod("hurried", own_deadline))
+        kubectl("label", f"node/{NODES[1]}", "has=room")
         self._come_and_go(range(3))
         first_step = self.gang_steps()
         active.kill()

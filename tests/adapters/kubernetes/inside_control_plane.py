@@ -209,6 +209,26 @@ def test_a_gang_is_let_through_whole_and_its_like_wait_while_it_finds_no_node(ri
     assert gated_pods() == 1
 
 
+def test_a_pod_that_already_waited_for_a_node_gets_one_only_with_a_grant(rig):
+    anywhere = [{"operator": "Exists"}]
+    create(pod("early", pod_spec(SLEEP, nodeSelector={"has": "room"}, tolerations=anywhere)))
+    rig.until(lambda: rig.adapter.keeper.survey)
+    rig.until(lambda: rig.adapter.keeper.survey.held and "Unschedulable" in str(get("pod/early")))
+    rig.close_gate()
+    assert not rig.cluster.asked
+    node = {"metadata": {"name": "g2", "labels": {"has": "room"}}}
+    node["status"] = {"allocatable": {"cpu": "4", "pods": "9"}}
+    create({"apiVersion": "v1", "kind": "Node"} | node)
+    try:
+        rig.until(lambda: rig.cluster.asked and "site has power" in str(get("pod/early")))
+        assert "nodeName" not in get("pod/early")["spec"]
+        rig.cluster.grants = 1
+        rig.until(lambda: get("pod/early")["spec"].get("nodeName"))
+        assert rig.cluster.reserved == [("train", 1)]
+    finally:
+        kubectl("delete", "node/g2")
+
+
 def test_an_owner_can_neither_take_the_gate_off_nor_opt_out_while_it_is_closed(rig):
     rig.close_gate()
     create(pod("held", pod_spec(SLEEP)))

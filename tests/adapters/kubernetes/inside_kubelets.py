@@ -58,6 +58,12 @@ def test_pods_come_and_go_in_the_event_under_the_first_adapter_and_under_its_sta
     assert all(each["status"].get("succeeded") for each in get("jobs")["items"])
 
 
+def test_a_pod_from_before_the_gate_closed_is_held_until_its_grant(story):
+    held = [x for x in get("events")["items"] if "wattlease holds" in x["message"]]
+    assert any(each["involvedObject"]["name"].startswith("backlog") for each in held)
+    assert "backlog" in story.done_in_event
+
+
 def test_no_container_restarts_but_those_that_were_told_to_exit(story):
     assert restarts() == {"crasher": 1, "relapser": 1, "restarter": 1}
     assert get("pod/restarter")["status"]["containerStatuses"][0]["ready"]

@@ -234,7 +234,7 @@ def test_a_pod_that_would_end_its_gangs_slices_is_asked_for_with_its_whole_gang(
     *placed, new = PodReader(site, kubernetes_settings(site), lambda *_, **__: None).read(pods)
     cluster = FakeCluster(SimpleNamespace(now=EPOCH))
     cluster.book(600, 60)
-    PodStarts(site, None, cluster, lambda *_, **__: None).admit([new], placed, NODES, True)
+    PodStarts(site, None, cluster, lambda *_, **__: None).admit([new], placed, NODES, True, EPOCH)
     assert cluster.asked[-1][0] == 3
 
 

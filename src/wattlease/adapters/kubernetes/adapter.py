@@ -9,8 +9,8 @@ from wattlease.adapters.common.seat import AdapterSeat, SeatNote
 from wattlease.adapters.kubernetes.deadlines import JobDeadlines, TimedJobs
 from wattlease.adapters.kubernetes.gate import GateKeeper, PodGate, PodSurvey
 from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
-from wattlease.adapters.kubernetes.starts import PodStarts, waits_only_for_us
-from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
+from wattlease.adapters.kubernetes.starts import PodStarts, waiting_only_for_us
+from wattlease.adapters.kubernetes.tenants import NodeTenants, PodFacts, PodReader, Processors
 from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
 from wattlease.kube.objects import BatchJob, KubeNode, KubeObject, Pod
 from wattlease.kube.pods import OUR_KEYS, PREFIX
@@ -120,7 +120,7 @@ class PodPass:
         placed = [facts for facts in pods if facts.pod.spec.node_name in servers]
         unplaced = [facts for facts in pods if not facts.pod.spec.node_name]
         busy = tuple({facts.pod.spec.node_name for facts in placed})
-        self._keeper.survey = PodSurvey(now, busy, any(map(waits_only_for_us, unplaced)))
+        waiting = self._survey(unplaced, busy, now)
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
         timed = TimedJobs(mirrors.jobs.current(), pods)
@@ -134,7 +134,18 @@ class PodPass:
                 now,
             )
         with trying("admit_pods", now):
-            self._starts.admit(unplaced, placed, nodes, bool(needed.spans))
+            self._starts.admit(waiting, pods, nodes, bool(needed.spans), now)
+        self._survey(unplaced, busy, now)  # So that a held pod's grant does not wait for a pass.
+
+    def _survey(
+        self, unplaced: list[PodFacts], busy: tuple[str, ...], now: float
+    ) -> list[PodFacts]:
+        """Tell the gate's keeper how things stand. Gives the pods that need only a grant."""
+        held = self._starts.held(unplaced, now)
+        waiting = waiting_only_for_us(unplaced, held if self._keeper.is_closed else [])
+        uids = tuple(facts.pod.metadata.uid for facts in held)
+        self._keeper.survey = PodSurvey(now, busy, bool(waiting), uids)
+        return waiting
 
     def _lend(
         self, timed: TimedJobs, busy: tuple[str, ...], has_leader: bool, now: float

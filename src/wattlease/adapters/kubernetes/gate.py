@@ -2,9 +2,12 @@
 
 An admission policy gives each new pod a scheduling gate while a ConfigMap lists its namespace. The
 API server does that by itself, so a closed gate stays closed when every adapter is dead.
+
+A pod that already exists cannot be gated. Those that have no node yet are *held* instead: the same
+ConfigMap lists them, and another policy refuses to bind them to a node.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from wattlease.adapters.common.faults import Faults
@@ -18,6 +21,8 @@ from wattlease.model.slices import LEAST_RUN
 GATE = SchedulingGate("wattlease/power")
 SWITCH = f"/api/v1/namespaces/{HOME}/configmaps/gate"
 LEAST_RUN_KEYS = "least-run."
+HELD_CHARS, MOST_HELD = 13, 50_000
+"""A held pod is listed by the start of its uid, so that this many fit in a ConfigMap's megabyte."""
 POLICY_VERSIONS = "v1", "v1beta1"
 TICK_S = 0.2
 """An acceptance waits for the gate, so the leader is asked this often whether one is waiting."""
@@ -27,6 +32,18 @@ LONGEST_PASS_S = 30.0
 
 def is_gated(pod: Pod) -> bool:
     return GATE in pod.spec.scheduling_gates
+
+
+class GateSetting(NamedTuple):
+    """The ConfigMap's two keys. With no namespace, the gate is open."""
+
+    namespaces: str = ""
+    held: str = ""
+
+    @classmethod
+    def closed_to(cls, namespaces: Iterable[str], held_uids: Sequence[str]) -> "GateSetting":
+        held = (uid[:HELD_CHARS] for uid in held_uids[:MOST_HELD])
+        return cls(" ".join(sorted(namespaces)), " ".join(held))
 
 
 class PodGate:
@@ -45,12 +62,12 @@ class PodGate:
                     if refusal.status != 404 or version == POLICY_VERSIONS[-1]:
                         raise
 
-    def closed_to(self) -> set[str]:
-        return set(self._api.get(SWITCH, ConfigMap).data.get("namespaces", "").split())
+    def read(self) -> GateSetting:
+        data = self._api.get(SWITCH, ConfigMap).data
+        return GateSetting(data.get("namespaces", ""), data.get("held", ""))
 
-    def close_to(self, namespaces: Iterable[str]) -> None:
-        """With none, it is open."""
-        self._api.patch(SWITCH, {"data": {"namespaces": " ".join(sorted(namespaces))}})
+    def write(self, setting: GateSetting) -> None:
+        self._api.patch(SWITCH, {"data": setting._asdict()})
 
     def lengthen_grace_in(self, settings: KubernetesSettings) -> None:
         """Tell the policy for grace periods how deep each namespace's slices go."""
@@ -76,7 +93,7 @@ class PodGate:
 
     def lift(self) -> int:
         """Open it, and let every pod through that waits at it. Gives their number."""
-        self.close_to(())
+        self.write(GateSetting())
         pending = Mirror(self._api, "/api/v1/pods", Pod, "status.phase=Pending")
         pending.list_again()
         waiting = list(filter(is_gated, pending.items()))
@@ -91,6 +108,8 @@ class PodSurvey(NamedTuple):
     at: float
     busy: tuple[str, ...]
     has_backlog: bool
+    held: tuple[str, ...]
+    """The uids of the pods that a closed gate must keep from their nodes, oldest first."""
 
 
 class GateKeeper:
@@ -102,6 +121,7 @@ class GateKeeper:
         self._gate, self._cluster, self._faults = gate, cluster, faults
         self._namespaces = set(settings.namespaces)
         self._fresh_s = settings.poll_s + LONGEST_PASS_S
+        self.is_closed = False
         self.survey: PodSurvey | None = None
         self.heard: tuple[float, Needed] | None = None
         """When the leader last answered, and with which holds."""
@@ -115,16 +135,18 @@ class GateKeeper:
                     self._report(survey, False, now)
 
     def _keep(self, survey: PodSurvey, now: float) -> None:
-        closed_to = self._gate.closed_to()
-        closed = closed_to == self._namespaces
+        found, wanted = self._gate.read(), GateSetting.closed_to(self._namespaces, survey.held)
+        self.is_closed = closed = found.namespaces == wanted.namespaces
+        if closed and found != wanted:  # First, since this must not wait for a leader.
+            self._gate.write(wanted)
         if self._report(survey, closed, now):
             if not closed:
-                self._gate.close_to(self._namespaces)
+                self._gate.write(wanted)
                 self._faults.log("gate_closed")
                 self._report(survey, True, now)
         # The leader is told first, so that it never accepts on the word of a gate that has gone.
-        elif closed_to and not survey.has_backlog and not self._report(survey, False, now):
-            self._gate.close_to(())
+        elif found.namespaces and not survey.has_backlog and not self._report(survey, False, now):
+            self._gate.write(GateSetting())
             self._faults.log("gate_opened")
 
     def _report(self, survey: PodSurvey, closed: bool, now: float) -> bool:
