@@ -15,7 +15,7 @@ def test_the_ripples_claim_covers_nearly_any_errors_that_the_clocks_are_rated_fo
     live.wait(4)
     view, rng = live.snapshot(), np.random.default_rng(1)
     ripple, pulses = SiteRipple(view, view.run, 0.0), view.pulses
-    allowed_w = ripple.peak_w - ripple.shapes_w.max()
+    allowed_w = ripple.extremes_w[1].max() - ripple.shapes_w.max()
 
     def added_w():
         start_s = pulses.start_s + 2.2 + rng.uniform(-0.05, 0.05, len(pulses.start_s))
