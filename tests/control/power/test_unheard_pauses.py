@@ -4,19 +4,19 @@ import pytest
 
 from tests.audit import plant, unusual
 from tests.control.live import LiveSite
-from tests.lab.backends.simulated.sites import GPU, WORK
+from tests.lab.backends.simulated.sites import GPU
 
 RESUME_W = GPU.min_cap_w - GPU.idle_w
-FAILED_CAP_W = WORK.busy_w - GPU.min_cap_w
 
 
 @pytest.mark.parametrize("resumed", [False, True])
-def test_its_room_is_kept_either_way_and_no_more_than_that(resumed):
+@pytest.mark.parametrize("servers", [1, 4])
+def test_its_room_is_kept_either_way_and_no_more_than_that(servers, resumed):
     live = LiveSite()
     answer = live.event("e", 10, hold_s=45, limit_mw=0.06)
     live.wait(14)
     cluster, view = live.cluster, live.snapshot()
-    paused, running = (~view.run).nonzero()[0][:4], cluster.plant.physics.running
+    paused, running = (~view.run).nonzero()[0][:servers], cluster.plant.physics.running
     if resumed:
         live.leader.server_table.order_raise(paused, view.cap_w[paused], view.now)
         live.leader.grants.flush(view.now)
@@ -27,7 +27,7 @@ def test_its_room_is_kept_either_way_and_no_more_than_that(resumed):
     cluster.leader().kill()
     live.wait(25)
     unused_w = (answer.target_mw - live.power_mw()) * 1e6 - RESUME_W * (~running[paused]).sum()
-    assert 0 < unused_w < RESUME_W + 2 * FAILED_CAP_W
+    assert 0 < unused_w < RESUME_W
 
 
 @pytest.mark.full

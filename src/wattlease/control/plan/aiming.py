@@ -7,6 +7,8 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, select
 from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.plan.cap_cover import lasting_resume_cover_w
+from wattlease.control.plan.launches import unlaunched
 from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -58,8 +60,32 @@ def choose(view: SiteSnapshot, planner: Planner, present: list[Levels], spared: 
         other, other_swings_w, _ = _settled_plan(view, planner.without_slices(), present)
         if other.meets_aims and ((other.speed - plan.speed) * view.units.value).sum() >= 0:
             plan, swings_w = other, other_swings_w
+    plan = _without_blocked_resumes(view, planner, plan, [x.under(view, swings_w) for x in present])
     basis, misses_w = _basis(view, present, spared), [_miss_w(view, plan, x) for x in present]
     return ChosenPlan(plan, swings_w, view.now, basis, misses_w, view.slices_room_w)
+
+
+def _without_blocked_resumes(
+    view: SiteSnapshot, planner: Planner, plan: Plan, wanted: list[Levels]
+) -> Plan:
+    """Give to caps the power of resumes that the limits would never let in.
+
+    A resume needs room for its cap to fail, together with those of silent servers. On a small site
+    that is more than a limit's slack, and the power that was set aside for it would go unused.
+    """
+    lower = []
+    for each in wanted:
+        cover_w = lasting_resume_cover_w(view, each.limit.scope, each.at)
+        most_w = each.ceiling_w - each.band_w - cover_w if cover_w else each.aim_w
+        lower.append(replace(each, aim_w=min(each.aim_w, most_w)))
+    if aims_w(lower) == aims_w(wanted):
+        return plan
+    blocked = view.units.tally(~view.run & view.controlled & ~unlaunched(view)) > 0
+    blocked &= ~plan.paused & ~planner.spared
+    if not (blocked.any() and (blocked := blocked & planner.solve(aims_w(lower)).paused).any()):
+        return plan
+    capped = planner.solve_caps(aims_w(wanted), plan.paused | blocked)
+    return replace(capped, priced=plan.priced, price=plan.price)
 
 
 def _basis(view: SiteSnapshot, present: list[Levels], spared: Mask) -> tuple[object, ...]:

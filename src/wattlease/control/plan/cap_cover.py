@@ -11,7 +11,7 @@ from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.failed_caps import COMMON, RiskSums
 from wattlease.control.plan.launches import unlaunched
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.draws import failed_cap_chance
+from wattlease.model.draws import failed_cap_chance, lasting_failed_cap_chance
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -30,6 +30,23 @@ def cover_after_w(risk: RiskSums, extra_w: Floats, ratings: Ratings) -> float:
     cover_w = max(after.deviations_w, after.whole_failures_w, extra_w.max() * (chance >= COMMON))
     # A cap that is found to have failed counts in full, and the cover for the rest stays.
     return float(chance * extra_w.sum() + cover_w + before.deviations_w)
+
+
+def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> float:
+    """That room for one resume beside the silent servers, whose caps no reading will ever prove.
+
+    It is 0 if no server is silent, or none is paused.
+    """
+    inside = view.inventory.within(scope)
+    silent, paused = view.silent & inside, ~view.run & view.controlled & inside
+    if not (silent.any() and len(servers := np.flatnonzero(paused))):
+        return 0.0
+    beyond_w = confirmed(view, at).terms.risk.beyond_w.values[silent]
+    risk = RiskSums().plus(beyond_w, lasting_failed_cap_chance(view.ratings))
+    extra_w = excess(view.draws.high_w[servers] - view.cap_w[servers])
+    saving_w = float((extra_w + view.inventory.checkpoint_w[servers]).max())
+    cover_w = cover_after_w(risk, extra_w.max(keepdims=True), view.ratings)
+    return max(cover_w, risk.whole_failures_w + saving_w)
 
 
 def launch_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> float:
