@@ -50,6 +50,11 @@ def test_phases_even_out_the_site_and_each_hall_and_each_price(seed):
         assert np.ptp(pulses.ripple_w(share)) < 1.25 * GANG_W
 
 
+def test_jobs_that_are_too_large_to_slice_have_different_phases_in_case_their_caps_stick():
+    phases_s = phases_for(SITE, [(JobSpec("work", servers=16), [0])] * 3)
+    assert np.ptp(pulses_of(phases_s, [1, 1, 1]).ripple_w()) < 2 * PULSE_W
+
+
 @pytest.mark.parametrize("ended", range(14))
 def test_a_new_job_fills_the_gap_of_one_that_has_ended(ended):
     phases, spec = Phases(SITE), JobSpec("work")

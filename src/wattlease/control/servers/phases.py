@@ -18,6 +18,9 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
 from wattlease.model.slices import SLOT_S, pattern_of
 
+SLOTS_APART = 35
+"""Near the golden share of a period, so that any few of its multiples in a row lie far apart."""
+
 
 def _groups(spec: JobSpec, hall: str) -> tuple[Hashable, ...]:
     """Jobs whose weights are close are sliced at about the same price."""
@@ -56,7 +59,12 @@ class Phases:
         ripple_w = np.sum([self._ripples_w[group] for group in groups], axis=0)
         # Rounded, so that the first of two equal slots is taken whatever the arithmetic's last bit.
         overlaps = (shapes_w * ripple_w).sum(axis=1).round(1)
-        phase_s = round(int(np.argmin(overlaps)) * SLOT_S, 6)
+        slot = int(np.argmin(overlaps))
+        if not can_pause_together([spec], self._site):
+            # It is in no ripple, so all such jobs would get one slot. Yet a server with no lease
+            # and a stuck cap slices its job by itself, and those slices must not coincide.
+            slot = job * SLOTS_APART % SLOTS
+        phase_s = round(slot * SLOT_S, 6)
         # Another scheduler's job has a part in each hall, and its ranks must run together.
         phase_s = next(iter(self._parts.get(spec.external, {}).values()), phase_s)
         self.add(job, spec, first_server, phase_s)
