@@ -54,7 +54,8 @@ def test_the_meters_find_the_trough_and_the_limit_holds_from_the_start(profile):
     [swing] = live.status().swings
     assert 4800 < swing.cap_w < 4800 + LIMIT_W / NODES and not swing.breaks_ramp
     assert steepest_w(live) < LIMIT_W
-    assert steepest_w(live, 0) > LIMIT_W / 4, "it is capped more deeply than the limit needs"
+    assert steepest_w(live, 0) > LIMIT_W / 3, "it is capped more deeply than the limit needs"
+    assert live.snapshot().step_w.max() >= swing.cap_w - 4800, "its claim is too small"
     assert live.ask(api.GetJob("job-1")).why == SMOOTHED
 
 

@@ -307,6 +307,10 @@ class SiteSnapshot:
             free = (
                 self.draws.capless[at] | (cap_w >= self.inventory.peak_w[at]) & self.smoothed.found
             )
+            # A trough is first read by scouts, who are as many as could share the step uncapped.
+            span_w = self.inventory.peak_w[at] - self.smoothed.trough_w
+            scouts = meters * (cap_w - self.smoothed.trough_w) / span_w.clip(1)
+            meters = scouts.clip(1, meters)
             trough_w = self.smoothed.trough_w * (1 - 2 * self.ratings.meter_bias / np.sqrt(meters))
             step_w[at] = np.maximum(np.where(free, high_w[at], cap_w) - trough_w, 0)
         return step_w
