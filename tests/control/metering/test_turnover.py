@@ -114,3 +114,12 @@ def test_turnover_beside_another_halls_event_adds_up_to_nothing(declared_w):
     replace_odd_jobs(live, 3)
     end(live, "work", 2)
     assert ended_w(live) == pytest.approx(2 * JOB_W, rel=0.05)
+
+
+def test_what_the_meter_read_beyond_the_table_goes_with_the_jobs_that_end():
+    live = held_site()
+    end(live, "work", 4)
+    mean = live.leader.history.free[WHOLE_SITE].mean()
+    mean = mean._replace(power_w=mean.load_w + 4000)
+    fall_w = live.leader.baselines._fall_w(live.snapshot(), WHOLE_SITE, mean)
+    assert fall_w == pytest.approx(4 * JOB_W + 2000, rel=0.02)

@@ -93,13 +93,18 @@ class Baselines:
     def _fall_w(self, snapshot: SiteSnapshot, scope: int, mean: FreeMean) -> float:
         """Only what was both in the table and on the meter can have gone.
 
-        The meter also had checkpoints and the tops of swings, which come again. The table also had
-        what lapsed leases kept from their jobs, which no drop from this baseline counts on.
+        The meter also had checkpoints and the tops of swings. Those come again, except for the
+        share of them that belonged to the load that has gone. The table also had what lapsed
+        leases kept from their jobs, which no drop from this baseline counts on.
         """
         was_w = min(mean.power_w, mean.load_w)
+        overhead_w = self.history.meter.overhead_w * (scope == WHOLE_SITE)
         if mean.load_w == NEVER:  # No leader kept a table for some of those seconds.
-            was_w -= self.history.meter.overhead_w * (scope == WHOLE_SITE)
+            was_w -= overhead_w
         fall_w = was_w - self._servers_load_w(snapshot, scope)
+        if fall_w > 0 and (beyond_w := mean.power_w - overhead_w - was_w) > 0:
+            jobs_w = was_w - snapshot.inventory.total(snapshot.inventory.idle_w, scope)
+            fall_w += beyond_w * fall_w / max(jobs_w, fall_w)
         noise = (
             NOISE_READINGS * snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
         )
