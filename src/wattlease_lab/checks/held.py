@@ -59,7 +59,7 @@ def held_by(record: DrillRecord, event: Exchange, boot_s: float = 0.0) -> Held:
     back_s = max(power_back_s if power_back_s < inf else 0, work_back_s)
     back_s = max(back_s, _all_up_s(record, event, boot_s))
     latest_s = min(back_s + _SETTLE_S, last_s)
-    return Held(_shedding_began_s(record, event, half_w), (earliest_s, latest_s))
+    return Held(_shedding_began_s(record, event, half_w, depth_w), (earliest_s, latest_s))
 
 
 def _all_up_s(record: DrillRecord, event: Exchange, boot_s: float) -> float:
@@ -85,27 +85,28 @@ def _switched_off(record: DrillRecord, event: Exchange) -> tuple[Floats, NDArray
     return since.t_s, switched_off > switched_off[:1].clip(0)
 
 
-def _shedding_began_s(record: DrillRecord, event: Exchange, half_w: float) -> tuple[float, float]:
+def _shedding_began_s(
+    record: DrillRecord, event: Exchange, half_w: float, depth_w: float
+) -> tuple[float, float]:
     """Shortly before power last passed half way down or a server went off, or from its start."""
     sent_s = event.sent.t_s
     before_due = record.meter.between(sent_s, min(event.end_s, event.due_s))
     high = np.flatnonzero(before_due.power_w(event.sent.part) >= half_w)
     half_way_s = float(before_due.t_s[high[-1]]) if len(high) else sent_s
     earliest_s = min(event.sent.start_s, _first_off_s(record, event, half_way_s) - _DESCENT_S)
-    earliest_s = min(earliest_s, _first_save_to_leave_s(record, event))
+    earliest_s = min(earliest_s, _first_save_to_leave_s(record, event, _POWER_RISE * depth_w))
     return max(sent_s, earliest_s), max(sent_s, half_way_s - _HALF_DESCENT_S)
 
 
-def _first_save_to_leave_s(record: DrillRecord, event: Exchange) -> float:
-    """When a job may have begun to save, whose leaving before the start lowered the scope."""
+def _first_save_to_leave_s(record: DrillRecord, event: Exchange, least_fall_w: float) -> float:
+    """When a job may have begun to save, whose leaving lowered the scope from then to the start."""
     meter, sent = record.meter, event.sent
     for stop in record.lines(InstanceStop):
         if stop.why in ("moved", "parked") and sent.t_s < stop.t_s < sent.start_s:
             began_s = max(sent.t_s, stop.t_s - _SAVE_S)
-            before_w, after_w = np.interp(
-                [began_s, stop.t_s + 1], meter.t_s, meter.power_w(sent.part)
-            )
-            if after_w < before_w:
+            before_w = np.interp(began_s, meter.t_s, meter.power_w(sent.part))
+            since = meter.between(stop.t_s + 1, max(sent.start_s, stop.t_s + 1.5))
+            if len(since) and since.power_w(sent.part).mean() < before_w - least_fall_w:
                 return began_s
     return inf
 

@@ -23,6 +23,10 @@ LAG_S = 1.5
 UNSEEN_S = 3.0
 """Readings lag, and a failover leaves a gap, so this much of a baseline may be from other times."""
 EDGE_S = 0.5
+NEAR_LIMIT = 1.1
+"""Times a small site's power. Under this, its cover for silent servers and failed caps can bind."""
+RELEASE_S = 6.0
+"""A scope counts as held until its last caps, which no longer slow any job, have been lifted."""
 
 Span = tuple[float, float]
 
@@ -84,10 +88,26 @@ def _stale(
 ) -> str | None:
     """A request that is shed for and then refused holds its scope too, so only the first counts."""
     first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
-    first &= all(limit.t_s >= sent.t_s for limit in record.lines(LimitSent))
-    if first and spans[0][0] < sent.t_s - BASELINE_S - UNSEEN_S:
+    fresh_s = sent.t_s - BASELINE_S - UNSEEN_S
+    if first and spans[0][0] < fresh_s and not was_limited(record, fresh_s, sent.t_s):
         return f"goes back to {spans[0][0]:.1f} s, though nothing was held down"
     return None
+
+
+def was_limited(record: DrillRecord, from_s: float, to_s: float) -> bool:
+    """Whether a standing limit can have held the site down between these times.
+
+    It must have come near the site's power. It must also still have been there, or jobs must still
+    have been slowed, shortly before `from_s` or later.
+    """
+    limits = [limit for limit in record.lines(LimitSent) if limit.t_s < to_s]
+    near_w = NEAR_LIMIT * record.meter.between(-inf, to_s).power_w().max(initial=0)
+    ends_s = [*(limit.t_s for limit in limits), to_s][1:]
+    lifted_s = [s for x, s in zip(limits, ends_s, strict=True) if x.sent_mw * 1e6 < near_w]
+    if not lifted_s:
+        return False
+    slowed = (record.meter.between(from_s - RELEASE_S, to_s).work_share < 1 - 1e-6).any()
+    return lifted_s[-1] > from_s - RELEASE_S or bool(slowed)
 
 
 def _off(

@@ -52,7 +52,9 @@ class EnvelopeOracle:
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
         self._rated = is_rated(scenario)
-        self._misdeclared = any(x.true_busy_w or x.true_swing for x in scenario.workloads)
+        self._wrong_draw = any(each.true_busy_w for each in scenario.workloads)
+        self._wrong_swings = [n for n, each in enumerate(scenario.workloads) if each.true_swing]
+        self._misdeclared = self._wrong_draw or bool(self._wrong_swings)
         self._draws_w = np.zeros((2 * KEPT_STEPS, scenario.servers))
         self._unreported = np.zeros(self._draws_w.shape, bool)
         self._wanted_w = np.zeros((NEWS_STEPS, scenario.servers))
@@ -91,8 +93,16 @@ class EnvelopeOracle:
         """A job counts as declared until it has been watched, so a wrong profile is excused."""
         if not self._misdeclared:
             return np.zeros(snapshot.inventory.count)
-        unknown_w: Floats = np.maximum(self._wanted_w.max(axis=0) - snapshot.draws.low_w, 0)
-        return unknown_w
+        wanted_w, draws = self._wanted_w.max(axis=0), snapshot.draws
+        unknown_w: Floats = np.maximum(wanted_w - draws.low_w, 0)
+        if self._wrong_draw:
+            return unknown_w
+        # Where only a swing is wrong, the excuse is for that job alone, and for the unseen part.
+        swings = np.isin(snapshot.allocations.workload, self._wrong_swings)
+        cap_w = np.where(self._failing(), np.inf, snapshot.top_cap_w)
+        settling = snapshot.changed_at + snapshot.ratings.cap_check_s > snapshot.now
+        unknown_w = np.minimum(wanted_w, np.where(settling, np.inf, cap_w)) - draws.high_w
+        return np.maximum(unknown_w, 0) * swings
 
     def _ahead(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
         inventory, draws, envelope = snapshot.inventory, snapshot.draws, snapshot.envelope

@@ -23,8 +23,10 @@ from wattlease_lab.scenario.schema import ScenarioEvent, ScenarioReserve, Scenar
 DEADLINES_S = (2, 3, 4, 4, 6, 10, 20)
 FLOOR_SHARES = (0.55, 0.7, 0.8, 0.8, 0.9, 0.9)
 """Of the site's load. Many drawn sites refuse the lowest, and most accept the highest."""
-MOST_OVERHEAD = 0.1
-"""Of the servers' load, under which a scenario's floor must stay. Only a site meter sees it."""
+MOST_OVERHEAD = 0.3
+"""Of the servers' load. Only a site meter sees it."""
+HIGHEST_FLOOR = 0.999
+"""Of the servers' load, which is all that a scenario knows of when it checks its floor."""
 HIGHEST_SHARE = 1.1
 """Some limits are over the load, and so let the site go."""
 
@@ -44,7 +46,7 @@ def draw_standing_limits(seed: int) -> SimPlan:
     scenario = replace(
         plan.scenario,
         events=tuple(events_near(rng, plan.scenario, fall.at_s)),
-        standing_limits=(_standing(rng, load_mw, fall),),
+        standing_limits=(_standing(rng, load_mw, busy_mw(plan.scenario), fall),),
         faults=tuple(
             x for x in faults_near(rng, plan.scenario, fall, wild) if x.target != "sensor"
         ),
@@ -93,9 +95,12 @@ def _reserve_under(rng: Random, standing: ScenarioStandingLimit) -> ScenarioRese
     )
 
 
-def _standing(rng: Random, load_mw: float, fall: ScenarioEvent) -> ScenarioStandingLimit:
+def _standing(
+    rng: Random, load_mw: float, servers_mw: float, fall: ScenarioEvent
+) -> ScenarioStandingLimit:
     """Its limits wander, fall to the floor and stay there for a while, and then wander again."""
-    band_mw = load_mw * rng.choice(FLOOR_SHARES), load_mw * HIGHEST_SHARE
+    floor_mw = min(load_mw * rng.choice(FLOOR_SHARES), servers_mw * HIGHEST_FLOOR)
+    band_mw = floor_mw, load_mw * HIGHEST_SHARE
     from_s = BOOKED_S + rng.uniform(1, 5)
     back_s = fall.at_s + fall.deadline_s + fall.hold_s
     until_s = back_s + rng.uniform(0, 30)

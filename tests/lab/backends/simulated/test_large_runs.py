@@ -13,6 +13,6 @@ def test_every_seed_gives_a_plan():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [2, 3, 4, 91, 198])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 91, 198])
 def test_no_promise_breaks(seed):
     assert Run(draw_large(seed)).play().violations == []
