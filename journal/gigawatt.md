@@ -71,5 +71,20 @@ What it leaves to mend:
 - Steps in the first seconds of an event take 0.5 to 1.4 s, and requests wait for them. Status reads had a p99 of 2.4 s. A leader survives 1.5 s, so there is little to spare.
 - The rig therefore heard of the second acceptance, and killed that leader, about 6 s late. The drill asks for that kill at once.
 - The meter shows that the whole offer was kept, but the site's own verdict is `unknown`: too few meters were read around that failover.
-- The loss that is put down to smoothing is all that is lost before the first event. It differs by half a point between the two runs, which we have not traced.
+- The loss that is put down to smoothing is all that is lost before the first event. It differs by half a point between the two runs: see [below](#the-two-losses).
 - A cold start takes 13 minutes to be steady, and the stores' audit three minutes after each failover.
+
+## The two losses
+
+The guess was that stop probes and routine checkpoints made up the half point. The record showed otherwise. The loss is a square wave, of 9.5% while the job of 25,000 servers is in its heavy phase and 0.5% while it is not.
+That phase is 3 s of every 6, but it lasted 3.5 s. Each machine's plant timed swings by its own clock, which counts from its boot, and the eight halls were 0.56 s apart.
+A job goes at the pace of its slowest rank, so it counted as heavy whenever any hall was. Real ranks keep in step, as they do on one plant. Plants on separate machines now time swings by the calendar.
+
+| | as recorded | the same record, with each hall's part moved into step | target |
+| --- | --- | --- | --- |
+| lost before the first event | 5.75% | 4.88% | 5.2% |
+| lost in the first event | 28.16% | 27.23% | 28% |
+
+That mends a measurement, and is no gain in the product. Two gains were worked out and not built. Sharing the allowed swing by worth gives 0.03 of a point. Lending the slices' half of the ramp to
+smoothed jobs between events gives 0.2, and would have to be taken back at the start of every event. In the event, power also crept back from 710 MW towards its target at only 0.4 MW/s,
+which looks like [the claim for silent servers' slices](silent-slices.md).

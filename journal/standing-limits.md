@@ -52,7 +52,7 @@ The model replays the 3,655 pulses of a real run against the book's arithmetic. 
 | even first, 30% of the ripple at a time, as on the branch | 0.35 | 127 | not yet run |
 | no ripple at all, as a bound | 0.49 | 0 | |
 
-The branch is not merged, since it changes every recovery from slices and its last form has not run at full size.
+It was [merged later](silent-slices.md), for queues of 100 jobs or more.
 Nor is it enough for 6.5%, which needs about 0.4 MW/s. The swings' claim is what is left. Capping the large gangs at their troughs while the queue is long would free it,
 and by arithmetic gives about 6%. It was not built: it slows the most valuable jobs by about as much work as the quicker rise wins back.
 
