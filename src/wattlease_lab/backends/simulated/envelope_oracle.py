@@ -14,6 +14,7 @@ from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
+from wattlease_lab.backends.simulated.shortfalls import Shortfalls
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
 from wattlease_lab.scenario.schema import Scenario
@@ -51,7 +52,7 @@ class EnvelopeOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
-        self._rated = is_rated(scenario)
+        self._held, self._shortfalls = is_held_to_its_bounds(scenario), Shortfalls(scenario)
         self._wrong_draw = any(each.true_busy_w for each in scenario.workloads)
         self._wrong_swings = [n for n, each in enumerate(scenario.workloads) if each.true_swing]
         self._misdeclared = self._wrong_draw or bool(self._wrong_swings)
@@ -78,10 +79,10 @@ class EnvelopeOracle:
         self._steps += 1
 
     def looked(self, term: int, snapshot: SiteSnapshot, t_s: float) -> None:
-        if not self._rated or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
+        if not self._held or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
         unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
-        unknown_w += self._unreported_w(snapshot)
+        unknown_w += self._unreported_w(snapshot) + self._shortfalls.excused_w(snapshot)
         bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
         before, self._look = self._look, _Look(term, self._steps, *bounds, snapshot)
         self._snapshot, self._t_s = snapshot, t_s
@@ -102,7 +103,7 @@ class EnvelopeOracle:
         cap_w = np.where(self._failing(), np.inf, snapshot.top_cap_w)
         settling = snapshot.changed_at + snapshot.ratings.cap_check_s > snapshot.now
         unknown_w = np.minimum(wanted_w, np.where(settling, np.inf, cap_w)) - draws.high_w
-        return np.maximum(unknown_w, 0) * swings
+        return np.where(swings, unknown_w.clip(0), 0.0)
 
     def _ahead(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[Floats, Floats]:
         inventory, draws, envelope = snapshot.inventory, snapshot.draws, snapshot.envelope
@@ -208,7 +209,12 @@ def _raised_between_w(before: SiteSnapshot, after: SiteSnapshot) -> Floats:
     return after.inventory.by_scope(np.maximum(after.top_w - before.top_w, 0) * raised)
 
 
-def is_rated(scenario: Scenario) -> bool:
+def is_held_to_its_bounds(scenario: Scenario) -> bool:
+    """A smoothed site is checked even on worse hardware, less what `Shortfalls` puts down to it."""
+    return scenario.site.smooth or _is_rated(scenario)
+
+
+def _is_rated(scenario: Scenario) -> bool:
     """The bounds are hard only within the hardware's ratings."""
     physics = scenario.physics
     worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
