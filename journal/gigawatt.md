@@ -88,3 +88,8 @@ A job goes at the pace of its slowest rank, so it counted as heavy whenever any 
 That mends a measurement, and is no gain in the product. Two gains were worked out and not built. Sharing the allowed swing by worth gives 0.03 of a point. Lending the slices' half of the ramp to
 smoothed jobs between events gives 0.2, and would have to be taken back at the start of every event. In the event, power also crept back from 710 MW towards its target at only 0.4 MW/s,
 which looks like [the claim for silent servers' slices](silent-slices.md).
+
+## The third whole run
+
+Rounds now run in pieces, a controller touches its memory before it needs it, and a job swings in step on every machine. Arrays hid the slow steps last time, so we ask the same machines again:
+do the answers come within 0.5 s, is the site's own verdict `kept`, and do the two figures of lost work meet their targets?
