@@ -55,7 +55,8 @@ def check_refusals(
     A refusal logs no figure for each site. So its baseline must lie between the least and the most
     that the sites' fresh and true reports add up to. One of the `leavers` may count for nothing.
     """
-    for event in (each for each in exchanges(record.history) if not each.accepted):
+    own = (each for each in exchanges(record.history) if each.sent.site is None)
+    for event in (each for each in own if not each.accepted):
         least_w = most_w = 0.0
         for number, (site, link) in enumerate(fleet.links.items()):
             meter, servers = records[number].meter, len(fleet.sites[site].site.servers)
