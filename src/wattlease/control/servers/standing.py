@@ -54,11 +54,11 @@ class Standing:
     def likely_lapse_at(self, servers: Ints, timing: Timing) -> Floats:
         """For estimates: when the lease of a silent server most likely ends.
 
-        If most are silent it is the relays that were lost, which renewed some leases unreported.
+        Its relay's grant was on average half of `relay_s` old. But if most are silent, it is the
+        relays that were lost, and on average they renewed leases unreported for just as long.
         """
-        relayed_s = timing.relay_s * (
-            float(2 * np.count_nonzero(self.silent) > len(self.silent)) - 0.5
-        )
+        relays_lost = 2 * np.count_nonzero(self.silent) > len(self.silent)
+        relayed_s = 0.0 if relays_lost else -timing.relay_s / 2
         lapse_at = self.heard[servers] + timing.lease_s - timing.spread_s / 2 + relayed_s
         return lapse_at if self.grace_s is None else lapse_at + self.grace_s[servers]
 
