@@ -170,9 +170,13 @@ class EnvelopeOracle:
         high_w += risk.extra_w * self._failing()
         totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
         sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
+        worse_w = self._shortfalls.excused_w(snapshot)
         return (
-            _Interval((low_w - noise_w) * ~slicing, high_w),
-            _Interval(totals.low_w - sum_w, totals.high_w + sum_w + by_scope(unknown_w)),
+            _Interval((low_w - noise_w - worse_w) * ~slicing, high_w),
+            _Interval(
+                totals.low_w - sum_w - by_scope(worse_w),
+                totals.high_w + sum_w + by_scope(unknown_w),
+            ),
         )
 
     def _check_seen(self, look: _Look) -> None:
