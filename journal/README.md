@@ -139,6 +139,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Baselines and proof
 
 - [settlement](settlement.md): a month against the grid's baseline and meter, and what a meter file is never guessed to mean.
+- [what-to-sell](what-to-sell.md): a plan asks the leader's own admission about past moments, and what it must keep back.
+- [rack-events](rack-events.md): metering a rack that has no record, and why its fault budget is the site's.
 - [hourly-history](hourly-history.md): a row an hour in the ledger.
 - [baseline-across-outages](baseline-across-outages.md): the relays' sums fill the seconds that no leader saw.
 - [verdicts](verdicts.md): `kept` and `missed` come from bounds, not from one estimate.

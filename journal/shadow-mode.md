@@ -29,3 +29,17 @@ The guard has only files and the watchdog. A site file that still says `shadow =
 ## What would have been done
 
 A second inventory and allocations, as `site apply` builds, take a Python pass over every server and job, and the page asks for the offer every 2 s. The rehearsal instead copies the present snapshot, with the four traits put back.
+
+## What would be firm was half of the real offer
+
+An operator who compared the two found that, and the test had not: its jobs had been measured before control was switched off. There were two causes. No job in shadow is ever paused, so each counted only by its cap.
+And a job that is left alone counts at its servers' peak, which the copied view kept.
+
+| option | result |
+| --- | --- |
+| pause a few jobs in shadow, to measure them | It breaks the one promise of shadow mode |
+| keep the figure, and say that it is low | true, and of no use for deciding whether to go on |
+| take every stop as rated | right for most jobs. For those that queue work on a GPU, the real offer is under 60% of it |
+| **as the measured jobs of its workload, or else as rated, and state the part that is assumed** | chosen. On 40 simulated servers it is within 10% at every deadline. With stops that give nothing, the figure less that part is within 10%, and so is the figure itself once one rack is under control |
+
+The hourly history still counts only what was measured. People bid from it, and its rows have no place for the assumed part.

@@ -8,6 +8,7 @@ from tests.control.live import DAY_S, LiveSite
 from tests.control.test_switching import switch
 from wattlease.control.events.answers import MAX_ON_RACKS
 from wattlease.model import api
+from wattlease.model.reserves import ReserveRequest
 from wattlease.model.rollout import Rollout
 
 RACK = {"hall": "1", "rack": "1-gpu-1"}
@@ -83,6 +84,20 @@ def test_a_booked_rack_keeps_its_servers_and_its_event_while_other_racks_change(
     assert not merged("0-gpu-1", "0-gpu-0").refusals
     view, rack_mw = judged(live, booked)
     assert view.verdict == "kept" and rack_mw.max() <= booked.target_mw
+
+
+@pytest.mark.slow
+def test_a_reserve_fires_while_a_rack_is_held():
+    live = make()
+    calendar = live.world.calendar
+    reserve = ReserveRequest("r", 0.02, calendar(3), calendar(600), 2, 10)
+    assert live.ask(api.BookReserve(reserve)).result == "accepted"
+    trial = live.event("trial", 10, 30, drop_mw=0.01, **RACK)
+    live.wait(12)
+    live.ask(api.CallReserve("r", "call"))
+    assert judged(live, trial)[0].verdict == "kept"
+    [firing] = (x for x in live.leader.ledger.state.events.values() if x.reserve)
+    assert live.ask(api.GetEvent(firing.request.id)).verdict == "kept"
 
 
 def test_a_rack_must_exist_and_only_a_few_may_have_events():

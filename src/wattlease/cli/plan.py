@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import tzinfo
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -100,16 +101,22 @@ def _read(path: Path, site: "Site", zone: tzinfo) -> "JobHistory":
 
 @contextmanager
 def _progress() -> Iterator[Callable[[int, int], None]]:
-    """A bar on a terminal, and otherwise a line for each step."""
+    """A bar on a terminal, and otherwise a few lines."""
     from rich.console import Console
     from rich.progress import Progress
 
     if not (screen := Console(stderr=True)).is_terminal:
-        yield lambda done, total: warn(f"Worked out {done:,} of {total:,} moments")
+        yield partial(_say_each_fifth, set())
         return
     with Progress(console=screen, transient=True) as bar:
         task = bar.add_task("Working out offers")
         yield lambda done, total: bar.update(task, completed=done, total=total)
+
+
+def _say_each_fifth(said: set[int], done: int, total: int) -> None:
+    if (fifths := 5 * done // total) not in said:
+        said.add(fifths)
+        warn(f"Worked out {done:,} of {total:,} moments")
 
 
 def _render(plan: "SalesPlan") -> "RenderableType":
