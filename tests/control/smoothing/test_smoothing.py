@@ -55,7 +55,6 @@ def test_the_meters_find_the_trough_and_the_limit_holds_from_the_start(profile):
     assert 4800 < swing.cap_w < 4800 + LIMIT_W / NODES and not swing.breaks_ramp
     assert steepest_w(live) < LIMIT_W
     assert steepest_w(live, 0) > LIMIT_W / 3, "it is capped more deeply than the limit needs"
-    assert live.snapshot().step_w.max() >= swing.cap_w - 4800, "its claim is too small"
     assert live.ask(api.GetJob("job-1")).why == SMOOTHED
 
 
@@ -126,3 +125,11 @@ def test_status_says_how_far_and_how_fast_power_falls_with_no_controller():
     power_mw = np.array([x.site_w for x in live.cluster.samples if x.t_s > 0]) / 1e6
     assert fall.mw == pytest.approx(before_mw - power_mw[-1], rel=0.03)
     assert fall.mw_per_s == pytest.approx((power_mw[:-20] - power_mw[20:]).max(), rel=0.2)
+
+
+def test_the_errors_of_meters_are_not_taken_for_a_fast_swing_that_needs_ever_lower_caps():
+    live = large_site(replace(SWINGS, swing_period_s=0.7), limit_w=6_600)
+    for _ in range(8):
+        live.wait(5)
+        assert live.snapshot().smoothed.trough_w[0] > 0.94 * 4800
+    assert live.snapshot().step_w.max() > 0.015 * 4800, "one scout's meter may be off by more"

@@ -1,7 +1,7 @@
 """Reading a whole job's draw from its servers' meters, whose errors average out."""
 
 from collections.abc import Iterator
-from math import sqrt
+from math import hypot, sqrt
 
 import numpy as np
 
@@ -16,8 +16,10 @@ NOISE_SIGMAS = 6.0
 FAST_RENEWALS = 3.0
 """Servers report in turn, so their mean blurs a swing whose period is under this many renewals.
 But each of them is then read in another phase, so the spread of their readings shows it."""
-PHASE_QUANTILES, QUANTILE_METERS = (0.1, 0.9), 4
-"""Where that spread is read, and how many meters' mean would be about as noisy as the result."""
+PHASE_QUANTILES, QUANTILES_APART = (0.1, 0.9), 2.56
+"""Where that spread is read, and by how many deviations meters' errors alone put the two apart."""
+QUANTILE_WORTH = 1 / 3
+"""Such a quantile is about as noisy as the mean of this share of its meters."""
 LEAST_NOISE_W = 2.0
 """Caps are whole watts, so no finer difference means anything."""
 
@@ -25,6 +27,13 @@ LEAST_NOISE_W = 2.0
 def noise_w(ratings: Ratings, draw_w: float, meters: int) -> float:
     """The most by which noise alone can make two means of this many meters differ."""
     return NOISE_SIGMAS * ratings.meter_noise * draw_w / sqrt(meters) + LEAST_NOISE_W
+
+
+def _spread_noise_w(ratings: Ratings, draw_w: float, meters: int) -> float:
+    """The same for the two quantiles of this many meters, which their biases also put apart."""
+    deviation_w = hypot(ratings.meter_noise, ratings.meter_bias / sqrt(3)) * draw_w
+    apart_w = QUANTILES_APART * deviation_w * (1 - 1 / meters)
+    return apart_w + noise_w(ratings, draw_w, max(round(meters * QUANTILE_WORTH), 1))
 
 
 class GangMeter:
@@ -68,9 +77,10 @@ class GangMeter:
         rows = zip(*(column.tolist() for column in columns), strict=True)
         for gang, (count, its_w, its_cap_w, its_peak_w) in enumerate(rows):
             low_w = top_w = its_w
+            unsure_w, spread_of = noise_w(snapshot.ratings, its_w, max(count, 1)), 0
             if count and self._is_fast[gang]:
                 own = slice(starts[gang], starts[gang] + self._sizes[gang])
                 low_w, top_w = np.quantile(draw_w[own][read[own]], PHASE_QUANTILES).tolist()
-                count = min(count, QUANTILE_METERS)
-            unsure_w = noise_w(snapshot.ratings, its_w, max(count, 1))
-            yield GangReading(low_w, top_w, its_cap_w, unsure_w, its_peak_w) if count else None
+                unsure_w, spread_of = _spread_noise_w(snapshot.ratings, its_w, count), count
+            reading = GangReading(low_w, top_w, its_cap_w, unsure_w, its_peak_w, spread_of)
+            yield reading if count else None

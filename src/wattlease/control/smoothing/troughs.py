@@ -18,6 +18,8 @@ AT_THE_CAP = 0.95
 """Hardware may hold a job a little under its cap. Below this share of it, no cap is at work."""
 EXTREME = 0.2
 """Noise nearly always takes the lowest of some readings this share of its whole range too low."""
+FEW_METERS = 4
+"""Fewer than this can all be read in one phase of a fast swing, for many renewals on end."""
 LOST_S = 45.0
 """A trough that has been out of sight for this long has moved up, and scouts look for it again."""
 STOOD_S = 10.0
@@ -42,6 +44,18 @@ class GangReading(NamedTuple):
     noise_w: float
     """The most by which meters' noise alone can make two such means differ."""
     peak_w: float
+    spread_of: int = 0
+    """If the two are quantiles of a fast swing: the number of meters that they were read from."""
+
+    @property
+    def outlier_w(self) -> float:
+        """What to add to the lowest of some such readings. A quantile gets the benefit of none."""
+        return 0.0 if self.spread_of else EXTREME * self.noise_w
+
+    @property
+    def patience(self) -> float:
+        """How many times as long as usual such readings need, to be sure of showing a trough."""
+        return max(FEW_METERS / self.spread_of, 1.0) if self.spread_of else 1.0
 
 
 @dataclass
@@ -70,9 +84,8 @@ class SwingStretch:
     def range_w(self) -> float:
         return self.top_w - self.low_w
 
-    def trough_w(self, noise_w: float) -> float:
+    def trough_w(self, outlier_w: float) -> float:
         """Meters may read high, so the trough is also at least the range under the cap."""
-        outlier_w = EXTREME * noise_w
         return min(self.low_w + outlier_w, self.cap_w - self.range_w + 2 * outlier_w)
 
 
@@ -102,9 +115,9 @@ class JobSwing:
         too_wide = stretch.range_w > allowed_w + reading.noise_w
         # A draw that only sinks towards a new cap, as it does while fans slow down, is no swing.
         if too_wide and stretch.low_w < stretch.cap_w - allowed_w:
-            self.trough_w = min(self.trough_w, stretch.trough_w(reading.noise_w))
+            self.trough_w = min(self.trough_w, stretch.trough_w(reading.outlier_w))
         stood = too_wide and now > stretch.low_at + STOOD_S
-        if now >= stretch.since + self._period_s or (self.scouting and stood):
+        if now >= stretch.since + self._period_s * reading.patience or (self.scouting and stood):
             self._conclude(stretch, reading, allowed_w, now)
             self._stretch = SwingStretch.begun(reading, now)
 
@@ -147,7 +160,7 @@ class JobSwing:
         if not held or (swung and self.scouting and self._is_clear(stretch, allowed_w)):
             if held and not self.found:  # Even its scouts did not reach its top.
                 self.step_w = reading.peak_w - stretch.low_w
-            self._settle(stretch.trough_w(reading.noise_w), max(allowed_w / 2, reading.noise_w))
+            self._settle(stretch.trough_w(reading.outlier_w), max(allowed_w / 2, reading.noise_w))
             self.step_w *= held or now < self._swung_at + MEMORY_S
         elif stretch.cap_w >= self.trough_w:  # Otherwise a lower cap, such as an event's, hides it.
             if self.scouting or not swung or stretch.range_w < allowed_w / 2:
