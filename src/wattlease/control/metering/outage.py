@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.bounds.tallied import Told, bounded_w, proved_w, slice_margins_w
 from wattlease.control.limits import BASELINE_S, lead_s
@@ -154,7 +155,8 @@ def run_down_w(
         return capped_w
     # Relays went on renewing leases after the last digest that the predecessor got.
     lapsed_s = contact.calendar_s + site.timing.relay_s + site.timing.lease_s
-    course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s
+    turns_s = max(contact.power_w[-1] - capped_w[-1], 0) / ramp_limit.fall_pace_w_per_s(site)
+    course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s + turns_s
 
     def power_w(at_s: float) -> Floats:
         done = float(np.interp(at_s, course_s, (0, 1)))

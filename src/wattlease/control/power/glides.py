@@ -12,7 +12,9 @@ from typing import NamedTuple
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.limits import Limit, LimitId, with_pursuits
+from wattlease.control.plan.aiming import choose
 from wattlease.control.plan.levels import levels
+from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
@@ -26,6 +28,8 @@ PART = -(10**7)
 """No part of an event has this place, so no other limit has a glide's identity."""
 REACH_S = 30.0
 """A line that is further above its scope than it sinks in this time can bind no rise."""
+REPLAN_S = 10.0
+"""How often the plan for a glide's end is made afresh."""
 
 
 class _Height(NamedTuple):
@@ -41,6 +45,8 @@ class Glides:
         self._commitments = commitments
         self._stepped_at, self._version = LONG_AGO, -1
         self._heights: dict[LimitId, _Height] = {}
+        self._unders_w: dict[LimitId, tuple[LeaseTime, float]] = {}
+        """By limit: when it was last planned for, and how far under its target that plan came."""
         self.limits: list[Limit] = []
         """The lowest glide of each scope, for the governor."""
         self.ahead: list[Limit] = []
@@ -63,6 +69,8 @@ class Glides:
         pace_w /= max(len({x.scope for x in self.ahead}), 1)
         heights, lowest = self._heights, dict[int, Limit]()
         self._heights = {}
+        kept = self._unders_w.items()
+        self._unders_w = {name: its for name, its in kept if now < its[0] + REPLAN_S}
         for limit in self.ahead:
             glide = self._glide(limit, view, heights.get(limit.identity), pace_w)
             if glide and glide.target_w <= lowest.get(limit.scope, glide).target_w:
@@ -85,6 +93,18 @@ class Glides:
                 ahead.append(limit)
         return ahead
 
+    def _end_w(self, limit: Limit, view: SiteSnapshot) -> float:
+        """Where its scope will be held. Slices that are still to begin need room for a ripple."""
+        its = levels(limit, view)
+        if limit.identity not in self._unders_w:
+            spared = view.allocations.leaving
+            chosen = choose(
+                view, Planner(view, its.at, [limit.scope], spared=spared), [its], spared
+            )
+            under_w = limit.target_w - chosen.levels(view, [its])[0].aim_w
+            self._unders_w[limit.identity] = view.now, under_w
+        return min(its.aim_w, limit.target_w - self._unders_w[limit.identity][1])
+
     def _glide(
         self, limit: Limit, view: SiteSnapshot, last: _Height | None, pace_w: float
     ) -> Limit | None:
@@ -93,7 +113,7 @@ class Glides:
         # With so much slack no cover is shed for it, and with a whole lead caps have time to act.
         glide = replace(limit, due=now + lead_s, end=now + 2 * lead_s, before_s=0.0, part=PART)
         glide = replace(glide, slack_w=most_w(view, limit.scope), ordered_w=None, promised=False)
-        its, end_w = levels(glide, view), levels(limit, view).aim_w
+        its, end_w = levels(glide, view), self._end_w(limit, view)
         present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
         usual_w = ramp_limit.usual_move_w(view.inventory.site)
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
