@@ -15,6 +15,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, excess, select
 from wattlease.control.decisions import Decisions
 from wattlease.control.limits import Limit
+from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.minute import bound_for_w
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.drafts import draft_for
@@ -35,6 +36,7 @@ class Stagger:
     allocations: Allocations
     server_table: ServerTable
     decisions: Decisions
+    book: RampBook
     calm: Callable[[LeaseTime], bool]
     """Whether a new term would cost no commitment any of its time."""
     _chosen_at: LeaseTime = LONG_AGO
@@ -45,7 +47,8 @@ class Stagger:
         if graces is None or now < self._chosen_at + EVERY_S:
             return
         self._chosen_at = now
-        extra_s, taper_s = graces_for(view, graces, ahead)
+        fresh_w = self.book.minute.fresh_w if self.book.minute else 0.0
+        extra_s, taper_s = graces_for(view, graces, ahead, fresh_w)
         if not graces.chosen or np.abs(extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
             self.server_table.stagger(graces.replaced_by(extra_s, taper_s, now))
         self._forget_former_grace(now)
@@ -61,8 +64,13 @@ class Stagger:
                 self.decisions.decide(self, change, TAKER)
 
 
-def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit]) -> tuple[Floats, Floats]:
-    """By server: its grace, and the part of that in which it tapers its cap."""
+def graces_for(
+    view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: float
+) -> tuple[Floats, Floats]:
+    """By server: its grace, and the part of that in which it tapers its cap.
+
+    The first `fresh_w` get none, since the fall is measured from the site's 10 s mean.
+    """
     site, units = view.inventory.site, view.units
     extra_s: Floats
     if not ramp_limit.has_minute_limit(site):
@@ -75,7 +83,7 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit]) -> tuple[F
         fixed = view.envelope.standing.heard[lapsing] + given.extra_s[lapsing] - view.now
         fixed_s, each_s[lapsing] = each_s[lapsing], 0.0
         turn_s, ends_s = units.sum(each_s), np.empty(units.count)
-        ends_s[order] = _around(np.cumsum(turn_s[order]), fixed, fixed_s)
+        ends_s[order] = _around(excess(np.cumsum(turn_s[order]) - fresh_w / pace_w), fixed, fixed_s)
         ends_s *= min(site.needed_grace_s / max(ends_s.max(initial=0), 1e-9), 1.0)
         extra_s = np.minimum(units.spread(ends_s), site.needed_grace_s).astype(float)
         # A server whose cap fails cannot taper, so it falls as its turn begins.

@@ -23,11 +23,12 @@ LASTING = Cause.RAISE, Cause.BOOT, Cause.OTHER_SCHEDULER
 
 
 def steady_w(view: SiteSnapshot) -> Floats:
-    """Each server's draw now, less the part of it that its job's swing explains."""
+    """Each server's draw now, less the part of it that its job's swing or its slices explain."""
     standing, draw_w = view.envelope.standing, view.estimate_w
     usual_w = view.likely.level_w(standing.cap_w, standing.running)
     swing_w = view.likely.swing_w(standing.cap_w, standing.running) * view.envelope.metered
-    return between(usual_w, draw_w - swing_w, draw_w + swing_w)
+    slicing = view.likely.sliced & ~standing.running & view.controlled & ~view.draws.capless
+    return select(slicing, usual_w, between(usual_w, draw_w - swing_w, draw_w + swing_w))
 
 
 def bound_for_w(view: SiteSnapshot) -> Floats:
@@ -74,6 +75,15 @@ class MinuteWindow:
             levels.popleft()
         self._unordered = [each for each in self._unordered if now < each[0]]
         self._level_w = bound_w + sum(rise_w for _, rise_w in self._unordered)
+
+    @property
+    def fresh_w(self) -> float:
+        """What has risen too lately to be in the 10 s mean. It may fall again at once."""
+        newest = self._levels[-1][0] if self._levels else 0.0
+        recent_w = [level_w for at, level_w in self._levels if at > newest - MEAN_S]
+        if not recent_w or self._level_w == np.inf:
+            return 0.0
+        return float(np.clip(self._level_w - np.mean(recent_w), 0, LARGEST_STEP * self._limit_w))
 
     def fitting(self, claims: RiseClaims, now: LeaseTime) -> int:
         """How many of these fit, from the front. A promise, or a gap in the slices, cannot wait."""
