@@ -1,0 +1,77 @@
+# A limit on a minute's rise and fall
+
+## The problem
+
+Grids have begun to limit a large load's falls, to 10 or 20 MW a minute. Our fail-safe was the
+opposite: with its controllers lost, the reference site fell by 10 MW in 3 s. An event with a minute
+in hand waited 44 s and then fell in 4. The drill `gentle` asks for 5 MW a minute in both directions,
+and also that a site with no leader still falls, at half of that or more.
+
+## How leases are staggered
+
+The first three rows are arithmetic on the reference site. It can fall 17.3 MW from its peak, and
+about 10 MW from its usual draw. Only the last was built.
+
+| option | pace with no leader, as a share of the limit | why not |
+| --- | --- | --- |
+| a fixed length for each server, spaced for its peak | 0.58 at best at the usual draw, and 0.23 in a 6 MW event | under the half that is owed |
+| fixed lengths, spaced for the usual draw | up to 1.7 times the planned pace if jobs grow | over the limit |
+| one long lease for all, with every cap sliding down | right only if agents know the site's sum | a 10 s outage slows the most valuable jobs too, and a guard would have to slide as well |
+| **the leader queues the units by their present draws** | 0.7, planned; 0.75 measured at 750 servers | needs a new table when draws move |
+
+0.7 is the geometric middle of 0.5 and 1. The measured pace is a little higher, probably because a
+server whose cap is stuck pauses its job, which falls further than a cap.
+
+The queue goes by weight, so a short outage costs little: `gentle` loses 1.7% over its whole run, with
+its 45 s outage and two events.
+
+**A grace can be shortened.** At first sight only lengthening is needed, as with any lease. But a
+steep event empties the front of the queue, and the old graces would then leave the site standing still
+for 100 s. So the agent takes the newest grace. The leader never counts on that.
+
+**Where the longest lease is logged.** An entry of its own would have had to reach every bound, every
+draft of a site change and every relay. As a function of the logged inventory it is in all those places
+already. Only a change that shortens it needs a field, `former_grace_s`.
+
+**No message grew.** msgspec does not leave out the trailing defaults of an array, so a new field in
+`Lease` would have changed every datagram of every site. A grace rides as a task, and after the orders in
+a relay's table. With no limit, seven simulated seeds of four draws gave the same fingerprints of their
+records and their orders as before.
+
+## Rises
+
+| option | result |
+| --- | --- |
+| a second page of the book, which adds up granted rises | Not built. A page's slots would be 1.5 s, a new leader would assume a whole minute spent, and each swap of one job for another would use the minute up. |
+| **a line above each of the last minute's 10 s means** | 0.8 of the limit at 750 servers. A new leader takes the means from the record of power. |
+
+Two wrong guesses were found by the simulator.
+
+- "The past means are enough." Just after a steep fall, the mean is still high, and lower ones are to
+  come. A site that came back from an overshoot rose by 1.07 of the limit. The window now also looks at
+  the means that the last few seconds will be part of.
+- "A reading tells a sliced server's level." On 29 servers with slow meters, a low reading let a gang
+  resume early: 1.04 of the limit. Sliced servers now count at their modelled means.
+
+A gang of 20 that was the whole site came back in one stride, 2.9 times the limit, until strides were
+held to a tenth of it.
+
+## Events
+
+A glide is one more limit for the planner, which nobody was promised. It ends one lead before the
+deadline, so admission and every proof about the lead stay as they were. The price is that an event
+which is only just gentle falls at up to 0.84 of the limit, and not 0.7.
+
+- **Starting the line again whenever the scope lagged it** made the fall concave, since jobs are lowered
+  whole and a small scope always lags. One run fell 5 kW in its first 90 s and 8 kW in the next 45.
+- **Aiming at the target's present aim** was too high where slices had yet to begin. Three halls of ten
+  servers ended 4 kW lower than their glides had aimed, at 1.2 of the limit. A glide now plans its end.
+- **Cover for cut-off servers.** With long leases no lapse helps by a 10 s deadline, so the first plan shed
+  cover for the worst 5%, and paused jobs for it. At 750 servers the typical event delivered 120%. Now a
+  lost order is made up for when it is known, as long as 8.5 s are left.
+- **The relays' timer** capped every server, which after a glide of 6 MW is a step of 4. Stairs that were
+  made from the same curve kept its whole cover, and broke the limit by 1.28 for a hall. They now count
+  from the orders given.
+
+Parking was left out. It would need slots as long as the fall, and a pace for departures that end
+when their checkpoints do. On the reference site it only begins to matter past a 25 MW drop.
