@@ -18,7 +18,7 @@ for the other case too, in which they do slice, on top of the shifted jobs. The 
 | Drop the claim | Rises would be ordered on top of a beat after a one-way cut. That was a known wrong answer |
 | Let an agent whose answer was never confirmed stop slicing | A failure would raise power, and the doubt would only move to the confirmation |
 | Order rises only while the doubted beat falls | An order may land at any time in 0.5 s, which by arithmetic leaves about 0.08 MW/s |
-| Leave out the swings of servers that have capped themselves | Built, and it changed no claim |
+| Leave out the swings of servers that have capped themselves | Built too. The first try changed nothing, since it trusted only caps on jobs that this leader had read |
 | **Even the slices half way between the two cases** | Each case then has half of the beat. It also halves the beat that the leader's own shifts would make after a one-way cut |
 
 On arrays, with the whole one-second offer and a change of leader. The two seeds have doubts of 643 and 799 kW.
@@ -28,11 +28,16 @@ On arrays, with the whole one-second offer and a change of leader. The two seeds
 | before | 40.7, 46.9 | 115.9, 122.2 | 43, 62 |
 | the hedge, with a claim for each case by itself | 37.1, 41.0 | 111.4, 115.9 | 43, 44 |
 | and releases that even the ripple go first | 36.4, 39.9 | 110.8, 114.3 | 40, 41 |
+| and lapsed servers' swings claim nothing | 36.1, 38.2 | 110.3, 112.4 | 40, 40 |
 
 Three things undid the hedge at first. The claim ran from the lowest trough of any case to the highest peak of any, though no rise can begin in one and end in another. The planner sliced further jobs to flatten
 what the hedge had bent. And the usual shifts began whenever the known ripple passed half of the limit. All three now go by the hedged ripple. A doubt of 960 kW still leaves little more than the least pace.
 
 The hedge is a true beat of up to 35% of the limit, where there was none. On a small site one server's slice is more than that, so it is used only where slices are fine.
+
+With real processes and the first two changes, `rated` on seed 930201 went from 115.2% and 49.8% to 110.0% and 44.0%, and its recovery from 48.8 s to 41.5 s. So the old figures are not regained.
+What is left is mostly gangs of 64. One claims 166 kW and up to 120 more for the gap that it leaves, and about 180 are free, so it holds up the queue for seconds and then goes in parts.
+To release it during its own slice, while lone jobs are shifted into its place, would be the next step.
 
 ## Room that a plan set aside and could not use
 

@@ -9,6 +9,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, between, first_of_run, select
 from wattlease.control.plan.raises import Raises, light_phase_w
 from wattlease.control.ramp.claims import Swings, chance_of_a_step
+from wattlease.control.ramp.lapsed import surely_capped
 from wattlease.control.ramp.strays import MEMORY_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
@@ -68,6 +69,8 @@ def _cap_in_force_w(snapshot: SiteSnapshot) -> Floats:
     misread = 2 * (ratings.meter_bias + ratings.meter_noise) + 1e-3
     loose = snapshot.verified & snapshot.running & (envelope.mean_w < cap_w * (1 - misread))
     cap_w = select(snapshot.measured & ~(snapshot.draws.capless | loose), cap_w, np.inf)
+    lapsed = surely_capped(snapshot)
+    cap_w[lapsed] = np.minimum(cap_w[lapsed], snapshot.inventory.safe_cap_w[lapsed])
     moving = np.flatnonzero(snapshot.changed_at > snapshot.now - ratings.cap_settle_s)
     cap_w[moving] = np.maximum(cap_w[moving], envelope.changes.falling_cap_w(moving, snapshot.now))
     return cap_w
