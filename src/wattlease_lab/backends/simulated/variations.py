@@ -104,6 +104,14 @@ def worse_hardware(rng: Random, plan: SimPlan) -> SimPlan:
     return _measurable(plan, troubles.with_worse_hardware(rng, plan.scenario))
 
 
+def quick_caps(rng: Random, plan: SimPlan) -> SimPlan:
+    """Caps are much quicker than rated, as a GPU's are, unless they have been drawn as slower."""
+    physics = plan.scenario.physics
+    settle_s = physics.true_cap_settle_s or physics.cap_settle_s * rng.choice((0.01, rng.random()))
+    physics = replace(physics, true_cap_settle_s=settle_s)
+    return replace(plan, scenario=replace(plan.scenario, physics=physics))
+
+
 def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs on default settings, which time out if frozen. Some sites may slice their gangs."""
     scenario = troubles.with_default_jobs(rng, plan.scenario)
@@ -412,5 +420,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     mass_cancel: 0.12,
     spread_jobs: 0.2,
     shared_servers: 0.15,
+    quick_caps: 0.08,
 }
 """In the order in which they apply, each with the share of runs that has it."""
