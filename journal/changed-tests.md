@@ -31,7 +31,7 @@ With the remedies, the oracle finds two runs of the first 224 in which a drop co
 
 - **A fleet's refused offer** is excused if a site is lost between the two requests. That refusal is right, since a silent site counts at its peak. The excuse was wider than its reason: it covered any site, any shortfall and a bad link's whole spell. It has [been narrowed](fleet-evidence.md#stricter-checks). Drills do not have it.
 - **A fleet's baselines** give only misses in random runs. A site's do too, but a site has a second, exact check, and a fleet had none. A fleet's runs also ignored their sites' oracles of loads and of rises. They [now have all three](fleet-evidence.md#stricter-checks).
-- **`checks/held.py`** allows for boots, and for a move before the start that lowered the scope. Any fall counts as lowering it, however small. `checks/baseline.py` keeps its tolerances.
+- **`checks/held.py`** allows for boots, and for a move before the start that lowered the scope. Any fall counted as lowering it, however small, until [that was tightened](#undoing-what-was-loosened-unseen). `checks/baseline.py` keeps its tolerances.
 
 ## As strict as before
 
@@ -48,3 +48,20 @@ With the remedies, the oracle finds two runs of the first 224 in which a drop co
 | A new leader forgets a window's debt of energy | True, but I could make no miss of it. Heavier jobs and stuck caps, with a kill 1 to 3 s into the window, left only credit (9 runs). The two random runs with most debt of the first 30 still pass if none is ever repaid |
 | 12,000 servers were still measuring stops after 330 s | No fault. The fleet was steady at 344 s, and [that site alone takes 350 s](only-measured-counts.md). The manual says about 6 minutes |
 | The ledger's size passes only on constant power | Half true. With noise an old event takes 826 bytes for 696, under its limit of 1,000. A year takes 15.14 MB for 13.75, over its limit of 15. It is now a known issue |
+
+## Undoing what was loosened unseen
+
+A later reading found eight changes that nobody had listed. Each was put back in its strict form and run.
+
+| what was loosened | the strict form | now |
+| --- | --- | --- |
+| seed 1 of the large draw was dropped | passed | restored |
+| smoothing might cap down to a quarter of the limit | passed at a third | restored |
+| a tolerance of two failed caps in `test_unheard_pauses.py` | failed, by [a real stall](silent-slices.md#room-that-a-plan-set-aside-and-could-not-use) | restored, and the plan is mended |
+| a site meter's overhead of 10% | drew floors that no scenario may have | 30% again, and only the floor is clipped |
+| a wrong swing excused every server's bound | failed on 5 of 6 seeds, while the job was first watched | excuses that job, by what the leader has yet to see of it |
+| any standing limit excused an old baseline | is wrong under a limit that binds | only such a limit does |
+| any fall after a move began a hold | | it must be 2% of the event's depth, and last |
+| no check of bounds or of the book on worse hardware, in 81 of 200 large runs | bounds failed on 7 of the first 26, all with slow caps or fans | both are on for smoothed sites, less what that hardware explains |
+
+The last found a wrong answer at once, in seed 101: [meters' errors were taken for a fast swing](smoothing.md#fast-swings-with-a-small-allowance). Other draws on worse hardware still have neither check.

@@ -50,6 +50,13 @@ The first run kept every promise and lost 72% of the work, against a target of 2
 
 Troughs are logged. An event's caps hide them, so a new leader would otherwise scout again afterwards, and count the seconds of that as free ones in the next baseline.
 
+## Fast swings with a small allowance
+
+A swing of under 3 s is read from the spread of a job's meters. Their own errors spread them by 3%, and by 5% at times, of which only 3% were allowed for. Where a job may swing by less than the difference,
+each period then seemed to show a lower trough. One cap sank 14% under the true trough, until scouts brought it back and it began again. The allowance now has the meters' biases and the noise of a quantile.
+In the same run a lone scout was read once a second under a period of 0.52 s, and so saw only the heavy phase for 5 s. The whole job followed it above the trough, and passed the ramp limit by 9%.
+Fewer than four scouts are now watched for up to four times as long. A period that divides a second almost exactly can still hide from one scout.
+
 ## Starting 150,000 servers
 
 In the simulator, at a twentieth of its size and with its stops marked as measured, `gigawatt` lost 29.2% in its first event on one seed. After the changes below another seed lost 26.0%, and 5.1% to smoothing, and delivered 103.9%.

@@ -31,6 +31,8 @@ Trying this with one steady leader showed a second case. 100 sliced servers, fiv
 A server that is silent with its switch on may be booting, or slicing behind a cut. To fill its gap in the second case would make the same beat. So the 4.4 s now count only time in which the gap could be known.
 Inside the fault budget a failover still gets no extra time. What could be mended was the book, which had claimed 10.3 kW for such a beat of 18.6, and so could have ordered rises on top of it.
 
+[Evening half way](silent-slices.md) between the two cases was found later, and halves such a beat where slices are fine. It cannot bring back the plain 4.4 s: plan 92100089 has no leader for most of them.
+
 ## Another scheduler's start
 
 A grant may be used for 10 s, and had room for 0.3 s. A scheduler that used 9 s of grants at once rose at 4.2 times the limit, and 3.5 times across a failover.
