@@ -113,3 +113,14 @@ def test_a_raise_that_the_hardware_ignores_is_no_fall_in_load(drop_kw):
     table_w = live.leader.loads.by_scope_w(live.snapshot(), live.leader.history.held)[-1]
     assert live.power_mw() * 1e6 < 0.9 * 8 * WORK.busy_w
     assert table_w == pytest.approx(8 * WORK.busy_w, rel=0.01)
+
+
+def test_a_short_first_guess_grows_though_the_job_is_never_read_at_ease():
+    live = LiveSite(4)
+    assert live.event("caps", 10, drop_mw=0.001).result == "accepted"
+    snapshot, held = live.snapshot(), live.leader.history.held
+    table = restored(LoadRows(), snapshot, live.leader.ledger.state.jobs)
+    table = dataclasses.replace(table, load_w=table.load_w + 0.4 * JOB_W)
+    assert not snapshot.verified.any()
+    load_w = after_readings(table, snapshot, held, 1.0).load_w
+    assert 0.85 * JOB_W < load_w.min() <= load_w.max() < JOB_W

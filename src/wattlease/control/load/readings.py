@@ -55,6 +55,9 @@ def after_readings(
     saving = (snapshot.phase == Phase.SAVING.value) & ~table.read & snapshot.current
     at = np.flatnonzero(saving & snapshot.controlled & snapshot.verified)
     load_w[at] = np.maximum(load_w[at], low_w[at] - snapshot.inventory.checkpoint_w[at])
+    # A job whose orders keep changing is never read at ease, and its first guess may be far short.
+    if len(at := np.flatnonzero(~table.read & snapshot.staying & _running(snapshot))):
+        load_w[at] = np.maximum(load_w[at], _surely_drawn_w(snapshot, low_w, at))
 
     warming = table.warming_until > snapshot.now
     warming &= held.any() & ~(free & (high_w > (1 - NOISE) * load_w))
@@ -84,12 +87,23 @@ def after_readings(
     )
 
 
+def _running(snapshot: SiteSnapshot) -> Mask:
+    in_phase = snapshot.current & (snapshot.phase == Phase.RUNNING.value)
+    running: Mask = in_phase & snapshot.running & snapshot.run
+    return running
+
+
+def _surely_drawn_w(snapshot: SiteSnapshot, low_w: Floats, servers: Ints) -> Floats:
+    """Their `low_w`, less whatever of their estimates is a model's, or may be a save's."""
+    read_w = snapshot.envelope.server_table.readings["draw_w"][servers]
+    modelled_w = excess(snapshot.estimate_w[servers] - read_w)
+    sure_w = low_w[servers] - modelled_w - snapshot.inventory.checkpoint_w[servers]
+    return sure_w * ~snapshot.draws.blind[servers]
+
+
 def _at_work(snapshot: SiteSnapshot) -> Mask:
     """The servers whose readings are of a running job, and hold no writing of a checkpoint."""
-    running = (
-        snapshot.current & (snapshot.phase == Phase.RUNNING.value) & snapshot.running & snapshot.run
-    )
-    busy = (running & snapshot.staying) | snapshot.allocations.unregistered
+    busy = (_running(snapshot) & snapshot.staying) | snapshot.allocations.unregistered
     return busy & snapshot.controlled & snapshot.verified
 
 
