@@ -69,4 +69,6 @@ A gate can be added only as a pod is created. So a backlog from before the gate 
 | Refuse every binding but those of granted pods | A binding does not show its pod, so DaemonSets' pods would wait for the adapter too. |
 | **Refuse the bindings of pods that the adapter lists** | Chosen. It needs no new right, and the list is written in the same patch that closes the gate. |
 
+With 20,000 placed pods and 50 changes a second, the adapter took 41% of its core before this and 44% after, one run each. Earlier runs had 37% and 43%, and one slow amendment of 8 s. A long backlog was not measured.
+
 The refusal also tells the adapter which pods have found a node, so it asks the leader only for those. The scheduler tries such a pod again within 10 s. A held pod of high priority can still preempt others before it is refused.
