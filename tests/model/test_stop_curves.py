@@ -75,3 +75,11 @@ def test_a_job_that_was_resting_anyway_shows_nothing():
 def test_impossible_figures_are_known_as_such(values):
     assert NO_FALL.plausible
     assert not StopMeasure(*values).plausible
+
+
+@pytest.mark.parametrize("queue_s", [0, 0.1, 0.4, 1.2])
+def test_a_meter_with_no_lag_does_not_make_a_stop_seem_a_period_late(queue_s):
+    """It shows two gaps, and noise decides which of them is the lower."""
+    for seed in range(12):
+        seen = readings(queue_s, settle_s=0.05, late_s=-0.5, seed=seed)
+        assert measure_stop(seen, TOP, SETTLE_S, PATTERN).lag_s == pytest.approx(queue_s, abs=0.11)

@@ -86,6 +86,11 @@ def measure_stop(
     widened_s = settle_s * (1 - top) / (1 - left)
     drawn_s = (_mean(readings, pattern.period_s) - left) / (top - left) * pattern.period_s
     overrun_s = drawn_s - widened_s - pattern.run_s
+    seen_twice = fallen_s - pattern.period_s >= readings[0].after_s - READ_EVERY_S
+    if seen_twice and lag_s - overrun_s > pattern.period_s / 2:
+        # A meter that is much quicker than rated shows the end of the next slice too. A job that
+        # really fell this late would also have drawn for that much longer.
+        lag_s -= pattern.period_s
     # A meter that is quicker than rated hides a late fall, but cannot narrow a slice.
     lag_s = max(lag_s, overrun_s)
     return StopMeasure(_told(lag_s), left, overrun_s)
