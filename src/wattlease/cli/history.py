@@ -18,6 +18,7 @@ IN_SHADOW = (
     "Servers in shadow mode count here only by their caps, since their jobs' stops are yet to be "
     "measured. `wattlease offer` shows what those would add."
 )
+NOTHING_YET = "Nothing is logged for these days. A leader adds to the history every 10 minutes."
 
 
 def command(
@@ -39,6 +40,8 @@ def command(
             hours += client.history(since, min(since + timedelta(days=STEP), until))
         if client.status().control:
             warn(IN_SHADOW)
+    if not hours:
+        warn(NOTHING_YET)
     if csv:
         from wattlease.reports.statement import history_csv
 
