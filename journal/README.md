@@ -140,6 +140,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Baselines and proof
 
 - [settlement](settlement.md): a month against the grid's baseline and meter, and what a meter file is never guessed to mean.
+- [buyers-walk](buyers-walk.md): from an inventory to a statement by the manual alone, and a meter that is quicker than rated.
 - [what-to-sell](what-to-sell.md): a plan asks the leader's own admission about past moments, and what it must keep back.
 - [rack-events](rack-events.md): metering a rack that has no record, and why its fault budget is the site's.
 - [hourly-history](hourly-history.md): a row an hour in the ledger.
