@@ -51,3 +51,14 @@ No random run had ever caught a leader that counts on a hold which it has only s
 The narrower excuse found one bug, in seed 70055. For up to a second after `share withdraw --all`, a site still quoted a floor, so the fleet offered power that the site then refused. It now quotes nothing. Seed 70011 was a false alarm: a baseline's seconds cannot be placed in true time across a step of the calendar, so such a one is no longer compared with the meter.
 
 Three more were open when the sweep ended. In seed 70031 a site's true power passed its own bound by 0.7%. In seed 70127 a site said that 7% of a hall's load had gone, though none had. In seed 80063 a fleet's offer of 10.7 kW was refused when taken, with 10.3 kW left. The floor was the same, and the baseline had fallen by 1.4%. A site's check allows for that, and the fleet's does not.
+
+## A refusal's baseline, and two faults in the load
+
+The offer check came to excuse a refusal whose baseline had fallen, but it took the fleet's word for that baseline. A planted fleet that refused its own offer and stated a baseline 10% too low was excused. A refusal logs no figure for each site, so its baseline must now lie between the least and the most that the sites' fresh and true reports add up to. The first version also judged a site's own refusals by that sum, which gave false alarms.
+
+The next sweep found two faults, both in a site's table of loads. Both tests are in `tests/control/metering/test_phantom_loads.py`.
+
+| seed | what happened | the rule now |
+| --- | --- | --- |
+| 42030002 | A new job was paused and capped again and again to measure it, so it was never read at ease. It kept a guess of 2.3 kW from its ramp-up, of a true 5.3 kW, and 1.3 kW of its hall were said to have gone. The site would have shed too much | A job with no figure of its own counts at least at what its meter has proved |
+| 43020006 | A gang finished during a failover. For a moment its servers said that it was done, while their meters still showed it. The baseline had that power and its load did not, so a later drop would have counted from 4% too much | A finished job is in a baseline's load for as long as it is in its power |

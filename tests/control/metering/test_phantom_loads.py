@@ -11,6 +11,7 @@ from wattlease.control.load.readings import after_readings
 from wattlease.control.load.rows import restored
 from wattlease.ledger.loads import LoadRows
 from wattlease.model import api
+from wattlease.model.leases import Phase
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 JOB_W = WORK.busy_w - GPU.idle_w
@@ -124,3 +125,14 @@ def test_a_short_first_guess_grows_though_the_job_is_never_read_at_ease():
     assert not snapshot.verified.any()
     load_w = after_readings(table, snapshot, held, 1.0).load_w
     assert 0.85 * JOB_W < load_w.min() <= load_w.max() < JOB_W
+
+
+def test_a_job_that_is_done_is_in_a_baselines_load_for_as_long_as_it_is_in_its_power():
+    gang, physics = JobGroup("work", 1, nodes=4, work_s=5), PhysicsSettings(meter_lag_s=2.0)
+    live = LiveSite(4, jobs=(gang,), physics=physics)
+    while not ((snapshot := live.snapshot()).phase == Phase.DONE).any():
+        assert live.world.t_s < 10
+        live.wait(0.01)
+    load_w = live.leader.loads.in_baseline_w(snapshot, live.leader.history.held)[-1]
+    assert load_w == pytest.approx(snapshot.estimate_w.sum(), rel=0.05)
+    assert snapshot.estimate_w.min() > 2 * GPU.idle_w

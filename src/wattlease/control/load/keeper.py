@@ -7,7 +7,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.load.readings import NOISE, after_readings
 from wattlease.control.load.rows import ROWS_AN_ENTRY, Keyed, named, restored, unlogged
-from wattlease.control.load.table import LoadTable
+from wattlease.control.load.table import LoadTable, have_finished
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.loads import LoadRows
@@ -48,7 +48,9 @@ class LoadKeeper:
         busy = snapshot.has_job | (snapshot.estimate_w > (1 + NOISE) * idle_w)
         unread_w = (snapshot.estimate_w - idle_w) * (busy & ~table.read & ~fetching)
         unread_w -= self._inventory.checkpoint_w * (snapshot.phase == Phase.SAVING.value)
-        return replace(table, load_w=np.maximum(table.load_w, unread_w)).by_scope_w(snapshot)
+        table = replace(table, load_w=np.maximum(table.load_w, unread_w))
+        fading_w = (snapshot.estimate_w - idle_w) * have_finished(snapshot)
+        return table.by_scope_w(snapshot) + self._inventory.by_scope(fading_w)
 
     def as_read_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
         """By server: its mean draw when it was last free, or its draw now if that was not seen."""

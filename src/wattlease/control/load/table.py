@@ -49,7 +49,7 @@ class LoadTable:
         """For each hall, and then for the site. Servers that we have switched off count as on."""
         inventory, allocations = snapshot.inventory, snapshot.allocations
         each_w = inventory.idle_w + self.load_w
-        done = (snapshot.phase == Phase.DONE.value) & snapshot.current & ~allocations.leaving
+        done = have_finished(snapshot)
         crashed = snapshot.off & ~allocations.asleep
         each_w[done], each_w[crashed] = inventory.idle_w[done], inventory.off_w[crashed]
         totals_w, in_the_site = inventory.by_scope(each_w), self._placed_again()
@@ -96,6 +96,12 @@ class LoadTable:
     def _placed_again(self) -> set[int]:
         away = np.array([home.job for home in self.away_w], int)
         return set(away[np.isin(away, self.number)].tolist()) if len(away) else set()
+
+
+def have_finished(snapshot: SiteSnapshot) -> Mask:
+    """The servers whose jobs are done, though the ledger does not yet say so."""
+    done: Mask = (snapshot.phase == Phase.DONE.value) & snapshot.current
+    return done & ~snapshot.allocations.leaving
 
 
 def was_sent_away(job: JobRecord | None) -> bool:
