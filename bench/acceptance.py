@@ -30,6 +30,7 @@ def measure(table, box, events, whole_offer):
             deadline_s, began = deadlines_s[number % len(deadlines_s)], time.perf_counter()
             event = live.ask(box, number, drop_mw, deadline_s)
             times_s[deadline_s].append(time.perf_counter() - began)
+            table.add("asked for", drop_mw, "MW", min)
             table.require(event.result == "accepted", f"{event.id} was refused: {event.reason}")
             if event.result == "accepted":
                 reads.accepted.value = number
