@@ -106,3 +106,11 @@ def test_a_flood_of_events_leaves_most_rounds_whole():
             work.cut_short()
             work.go_on(0.0)
     assert 0 < len(cut) <= 10 * MOST_CUT
+
+
+def test_a_stream_of_bookings_leaves_the_rounds_their_turns(live):
+    sampled_s = live.leader.history.last_s
+    for number in range(80):
+        live.event(f"far-{number}", 600, notice_s=DAY_S + 3600 * number, drop_mw=0.01)
+        live.wait(0.02)
+    assert live.leader.history.last_s > sampled_s + 1

@@ -46,3 +46,15 @@ def test_a_one_second_offer_shrinks_to_what_slow_relays_can_confirm_and_grows_ag
     assert_truly_kept(live, event)
     live.wait(90)
     assert offer_mw(live, 1) == pytest.approx(whole_mw, rel=0.03)
+
+
+@pytest.mark.slow
+def test_an_event_whose_answers_were_slow_shrinks_the_next_offer_before_any_probe():
+    live = LiveSite(SERVERS, jobs=(JobGroup("work", SERVERS),))
+    live.leader.is_large = True
+    live.wait(6)
+    whole_mw, probed = offer_mw(live, 1), live.leader.ledger.state.reach
+    slow_down(live, PUSH_S)
+    live.event("first", 1, hold_s=1, drop_mw=whole_mw)
+    assert 0 < offer_mw(live, 1) < whole_mw / 2
+    assert live.leader.ledger.state.reach == probed

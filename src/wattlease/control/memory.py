@@ -46,6 +46,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the inventory allows
+  `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
   `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader
   `AdapterWatch`           when each adapter last checked in. That it is expected is logged

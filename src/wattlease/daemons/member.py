@@ -60,8 +60,9 @@ from wattlease.transport.links import Peer
 MEMBERS_S = 0.25
 ADOPT_S = 0.1
 CHECK_S = 1.0
-TURN_S = 0.002
-"""Pieces of long work follow each other for this long, before the loop looks at its sockets."""
+LEAST_TURN_S, MOST_TURN_S = 0.002, 0.02
+"""Pieces of long work follow each other for as long as the loop last spent on its sockets, within
+these bounds. So a flood of clients at most doubles the time that a round takes."""
 SLOW_STEP_S = 0.1
 """A step that takes longer is logged, since every request waits for it."""
 VERY_SLOW_STEP_S = 0.4
@@ -101,7 +102,7 @@ class MemberDaemon(ABC, Generic[Core]):
         self._dialled: tuple[tuple[Member, ...], tuple[Relay, ...]] | None = None
         self.listening: dict[str, str] = {}
         """Where controllers that were not members have said that they listen."""
-        self._open = True
+        self._open, self._ticked_at = True, clock.now()
         self._receipts: dict[str, bytes] = {}
         self.checker = SelfChecker(site, self.log)
 
@@ -140,11 +141,14 @@ class MemberDaemon(ABC, Generic[Core]):
 
     def tick(self, now: float) -> None:
         replica, began = self._replica, now
+        away_s = (now - self._ticked_at) * replica.long_work.busy
+        until = now + min(max(away_s, LEAST_TURN_S), MOST_TURN_S)
         while True:
             replica.tick(now)
             replica.ticked(now := clock.now())
-            if not replica.long_work.busy or replica.wake_at > now or now > began + TURN_S:
+            if not replica.long_work.busy or replica.wake_at > now or now > until:
                 break
+        self._ticked_at = now
         self._stepped(began, "tick")
 
     async def request(

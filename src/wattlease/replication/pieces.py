@@ -13,7 +13,6 @@ from wattlease.model.timing import LeaseTime
 
 MOST_CUT, OF_LAST = 2, 5
 """At most this many of the last so many are cut short, so that a flood of events stops nothing."""
-HELD_A_STEP = 8
 
 Result = TypeVar("Result")
 Pieces = Generator[None, None, Result]
@@ -60,9 +59,9 @@ class LongWork:
 
     def go_on(self, now: LeaseTime) -> None:
         if self._rest is None:
-            for _ in range(HELD_A_STEP):
-                if self._held:
-                    self._held.popleft()(now)
+            # All at once. On a busy loop, news could otherwise come faster than it was taken.
+            while self._held:
+                self._held.popleft()(now)
         elif next(self._rest, self) is self:
             self._end(was_cut=False)
 

@@ -13,6 +13,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.quotes import QUOTED_S
+from wattlease.control.power.answer_pace import SlowAnswers
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.standby import TRIGGER_REACH_S
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -59,25 +60,29 @@ class ReachProbe:
         self._used_at = self._rested_at = LONG_AGO
         self._is_outdated = False
 
-    @property
-    def answers_per_s(self) -> float:
-        """Answers come at an even pace, so the last takes twice the mean time."""
-        if (reach := self.ledger.state.reach) is None:
-            return np.inf
+    def answers_per_s(self, slow: SlowAnswers) -> float:
+        """By the last probe, unless an event has had `slow` answers since."""
+        count = len(self.server_table.cap_w)
+        reach, clock = self.ledger.state.reach, self.commitments.clock
+        if reach is None or clock.lease_time(reach.at) < slow.at:
+            # However slow pushes are, each server hears of its order when it next renews its lease.
+            return max(slow.per_s, count / (2 * PATIENCE_S))
         mean_s = max((reach.reach_s - SENSOR_S) / LOST_RELAY_FACTOR, 1e-3)
-        return len(self.server_table.cap_w) / (2 * mean_s)
+        return count / (2 * mean_s)  # The last answer takes twice the mean time.
 
     def renew_for_offers(self, doubted_at: LeaseTime, in_use: bool, now: LeaseTime) -> None:
         """A large site's offers rest on the figure too, and cannot wait for a measurement.
 
-        It is renewed soon after a term begins, or after an event's answers were too late, which is
+        It is renewed soon after a term begins, or after an event's answers were slow, which is
         `doubted_at`. A probe waits while the relays are `in_use`: raises are going out, or an
         offer has been quoted and may be taken at any moment. It does not wait for ever.
         """
         trusted_s = now - max(self.server_table.since, doubted_at)
         if in_use and min(self._age_s(now), trusted_s) < OLDEST_S:
             self._rested_at = max(self._rested_at, now + SENSOR_S)
-        at_rest = not (self.commitments.any_begun(now) or self.commitments.standby.claims)
+        # Beside a reserve the figure keeps its own slower turns, unless it has been shown wrong.
+        settled = self.commitments.standby.claims and self._age_s(now) < now - doubted_at
+        at_rest = not (self.commitments.any_begun(now) or settled)
         if at_rest and trusted_s > FIRST_RENEW_S and not self._was_just_used(now):
             measuring = self._ordered_at is not None or self in self.decisions
             self._is_outdated = not measuring and self._age_s(now) > min(trusted_s / 2, RENEW_S)

@@ -8,13 +8,31 @@ first to be paused.
 
 import numpy as np
 
-from wattlease.control.arrays import Mask, fitting
+from wattlease.control.arrays import LONG_AGO, NEVER, Mask, fitting
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
+from wattlease.model.timing import LeaseTime
 
-SLOWEST_FACTOR = 2.0
+SLOWEST_FACTOR = 2.5
 """Real orders may take this many times as long as the measured ones, which change nothing."""
 LEADER_S = 0.1
 """Of the time to a deadline: what the leader needs to judge the event, and to log its answer."""
+SLOW_S, QUICK_DEADLINE_S = 0.5, 2.0
+"""Answers that take longer than the first, for an event due within the second, are a near miss."""
+
+
+class SlowAnswers:
+    """The last event whose answers were slow. It is better evidence than any earlier probe."""
+
+    def __init__(self) -> None:
+        self.at, self.per_s = LONG_AGO, NEVER
+
+    def note(self, table: ServerTable, asked_at: LeaseTime, due: LeaseTime, now: LeaseTime) -> None:
+        """An event is about to be answered."""
+        if now - asked_at > SLOW_S and due - asked_at <= QUICK_DEADLINE_S:
+            # Such an event is met by pauses.
+            answered = np.count_nonzero(table.acknowledged(np.flatnonzero(~table.run)))
+            self.at, self.per_s = now, answered / (now - asked_at)
 
 
 def beyond_reach(view: SiteSnapshot, scope: int, left_s: float, answers_per_s: float) -> Mask:
