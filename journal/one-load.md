@@ -76,3 +76,10 @@ In seed 41 a meter still showed a write after its save had ended, and the figure
 
 **Two reports whose means were 4 to 5% off** were traced in their records, sample by sample. In one, a gang of two started in a hall of six, and the leader heard of it a second later, in a window of 10.5 s.
 In the other, a new leader guessed a dead server at its safe cap for the 3.5 s until its switch was read, and the report marked that as estimated. Neither is in the arithmetic, and the manual now states the first.
+
+## Three more, from fresh seeds
+
+- A hall's baseline had more on the meter than in the table, since a cap was falling. That excess was taken to come again, though its job had ended. It now goes in proportion to the load that has gone.
+- Power between two readings was their mean, and the load was the later one's. A job that ended during a failover was thus half in the baseline, and could never be seen to go. Both are means now.
+- A new job was first guessed from the middle of its rise, at 43% of its draw. Probes then kept it from ever being read at ease, while baselines counted it in full, so the difference seemed to have gone.
+  Its agent's figure now replaces a low guess too, and not only a missing one.

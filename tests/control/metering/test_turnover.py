@@ -1,10 +1,15 @@
 """A fall in load is what the jobs that ended were drawing, whatever they declared."""
 
+import dataclasses
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.load.readings import after_readings
+from wattlease.control.metering.history import History, Second
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
@@ -123,3 +128,25 @@ def test_what_the_meter_read_beyond_the_table_goes_with_the_jobs_that_end():
     mean = mean._replace(power_w=mean.load_w + 4000)
     fall_w = live.leader.baselines._fall_w(live.snapshot(), WHOLE_SITE, mean)
     assert fall_w == pytest.approx(4 * JOB_W + 2000, rel=0.02)
+
+
+@pytest.mark.parametrize("same_leader", [True, False])
+def test_a_job_that_ends_between_two_readings_is_as_much_in_the_load_as_in_the_power(same_leader):
+    history = History(1)
+    for at_s, watts in [(100.0, 9000.0), (102.0, 3000.0)]:
+        history.load_w = np.full(2, watts)
+        history.add(Second(at_s, [watts] * 2, [0.0] * 2, 1.0, [0.0] * 2, [watts] * 2))
+        if not same_leader:
+            history.adopt_seconds([])
+    mean = history.free[WHOLE_SITE].mean()
+    assert mean.load_w == pytest.approx(mean.power_w)
+
+
+def test_a_low_first_guess_gives_way_to_what_the_agent_saw_though_the_job_is_never_free_again():
+    live = LiveSite(8)
+    live.take_offer("e", 10)
+    live.wait(5)
+    view, held = live.snapshot(), live.leader.history.held
+    table = live.leader.baselines.loads._following(view, held)
+    guessed = dataclasses.replace(table, load_w=table.load_w / 2, read=np.zeros(8, bool))
+    assert after_readings(guessed, view, held, 1.0).load_w == pytest.approx(JOB_W, rel=0.1)

@@ -149,9 +149,11 @@ def _with_guesses_w(
     """
     load_w, inventory = table.load_w.copy(), snapshot.inventory
     # An agent remembers what its job drew with no cap, whoever led then.
-    at = np.flatnonzero(snapshot.measured & (load_w == 0))
+    at = np.flatnonzero(snapshot.measured & ~table.read)
     wanted_w = snapshot.envelope.server_table.readings["want_w"][at]
-    load_w[at] = excess(wanted_w - inventory.idle_w[at])
+    # An earlier guess gives way only as far as the agent's meter proves it too low.
+    wanted_w = wanted_w * (1 - NOISE * (load_w[at] > 0))
+    load_w[at] = np.maximum(load_w[at], wanted_w - inventory.idle_w[at])
     at = np.flatnonzero(snapshot.has_job & (load_w == 0))
     metered = snapshot.envelope.metered[at] & snapshot.running[at]
     # What a free hall's baseline guesses must be here too, or it could end unnoticed.
