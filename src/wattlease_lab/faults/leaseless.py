@@ -17,8 +17,17 @@ _OVER, _CLEARLY_OVER = 1, 2
 
 def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
     """The servers that no leader can reach while these nodes are dead, frozen or cut off."""
+    return _cut_off(site, down) | _has_no_quorum(site, down)
+
+
+def _has_no_quorum(site: Site, down: Collection[str]) -> bool:
     up = sum(controller.name not in down for controller in site.controllers)
-    lost = np.full(len(site.servers), up <= len(site.controllers) // 2)
+    return up <= len(site.controllers) // 2
+
+
+def _cut_off(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
+    """The servers that reach no relay."""
+    lost = np.zeros(len(site.servers), bool)
     lost[[site.index_of[name] for name in down if name in site.index_of]] = True
     if sum(relay.name in down for relay in site.relays) > 1:
         lost |= [all(relay in down for relay in site.relays_of(n)) for n in range(len(lost))]
@@ -38,6 +47,7 @@ class LeaseMonitor:
         self._safe_w = np.array([promised.safe_cap_w(kind) for kind in kinds])
         self._grace_s = promised.longest_grace_s(site)
         self._since_s = np.full(len(kinds), np.inf)
+        self._no_quorum_s = np.inf
         self._over_since_s = np.full(len(kinds), np.inf)
         self._ignored_before = np.zeros(len(kinds))
 
@@ -45,6 +55,10 @@ class LeaseMonitor:
         """Name every node that is now dead, frozen or cut off."""
         lost = out_of_reach(self._site, down)
         self._since_s = np.where(lost, np.minimum(self._since_s, now_s), np.inf)
+        no_quorum = _has_no_quorum(self._site, down)
+        self._no_quorum_s = min(self._no_quorum_s, now_s) if no_quorum else np.inf
+        # One that reaches a relay again may be given what is left of the last quorum's lease.
+        self._since_s[~_cut_off(self._site, down)] = self._no_quorum_s
 
     def excess(self, draw_w: Floats) -> NDArray[np.uint64]:
         """By server: 0 up to its safe cap, 1 above it, and 2 if its meter must show that."""

@@ -1,4 +1,5 @@
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.model.site import Controller, Relay, Server, ServerType, Site
 from wattlease_lab.faults.leaseless import LeaseMonitor, out_of_reach
@@ -38,6 +39,25 @@ def test_a_server_above_its_safe_cap_is_caught_at_the_stated_time():
     assert over_at(STATED_S - 0.01) is None
     assert over_at(STATED_S) == 1
     assert over_at(STATED_S, draw_w=500) == 0
+
+
+def test_a_server_whose_cut_ends_just_after_the_quorum_was_lost_may_have_a_lease():
+    watch, no_quorum = LeaseMonitor(SITE), {"controller-0", "controller-1"}
+    for down, at_s in (({"gpu-1"}, 0), ({"gpu-1", *no_quorum}, 20), (no_quorum, 20.1)):
+        watch.set_down(down, at_s)
+    plant = np.full(6, 900.0), np.full(6, False), np.full(6, 0)
+    assert watch.audit(20 + STATED_S - 0.01, *plant) is None
+    assert watch.audit(20 + STATED_S, *plant).over == 6
+
+
+def test_under_a_minute_ramp_it_is_caught_once_the_longest_lease_has_ended():
+    """3 kW at 70% of 2 kW a minute takes 129 s, which is rounded up to whole minutes."""
+    watch = LeaseMonitor(site := replace(SITE, ramp_mw_per_min=0.002))
+    watch.set_down({"gpu-1"}, 0)
+    plant = np.full(6, 900.0), np.full(6, False), np.full(6, 0)
+    assert site.self_cap_s(site.ratings) == STATED_S + 180
+    assert watch.audit(STATED_S + 179.99, *plant) is None
+    assert watch.audit(STATED_S + 180, *plant).over == 1
 
 
 def test_a_stuck_server_is_left_aside():
