@@ -23,6 +23,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.speed_curves import KNEE, SpeedCurves
 from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model.draws import cap_for_level_w, level_under_cap_w
+from wattlease.model.minute_ramp import MEAN_S
 from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
@@ -222,6 +223,8 @@ class Planner:
         # One with a server that is paused and cut off does no work, whatever the others are told.
         price[units.tally(view.silent & ~view.top_run) > 0] -= LAST_RESORT
         price[self.spared | view.turns.uncapped[units.heads]] += LAST_RESORT
+        if ramp_limit.has_minute_limit(view.inventory.site):
+            price[units.pause_s > MEAN_S] += LAST_RESORT  # Such pauses land at no pace of ours.
         useless = off_least_w < WORTH_A_PAUSE * self._cappable_w
         price[useless | ~units.pausable | self.unsliceable] = NEVER
         return price

@@ -117,7 +117,8 @@ class Glides:
         present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
         usual_w = ramp_limit.usual_move_w(view.inventory.site)
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
-        if last is None or present_w > last.present_w + its.band_w + usual_w:
+        unheard = view.silent.sum() > view.inventory.silent_budget
+        if last is None or unheard or present_w > last.present_w + its.band_w + usual_w:
             last = _Height(now, present_w, present_w)
         even_w = end_w + (last.level_w - end_w) * left_s / max(left_s + now - last.at, 1e-9)
         aim_w = max(end_w + pace_w * left_s, even_w)
