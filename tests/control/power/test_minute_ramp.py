@@ -149,3 +149,25 @@ def test_another_schedulers_starts_wait_for_the_minute_too():
     assert live.status().holding_starts
     granted = [live.ask(api.ReserveStart("work", 1)).granted for _ in range(5)]
     assert granted[0] and sum(granted) * 0.0035 < LIMIT_MW / 2
+
+
+def test_control_off_in_an_event_lets_the_site_go_within_the_limit():
+    live = gentle_site(changeable=True)
+    live.event("e", 90, hold_s=600, drop_mw=0.015)
+    live.wait(95)
+    assert live.ask(api.SetControl(False, breaking=("e",))).applied
+    live.wait(90)
+    assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_maintenance_that_ends_with_no_controller_ends_the_leases_in_turn():
+    live = gentle_site()
+    live.ask(api.StartMaintenance(live.world.calendar(100)))
+    live.wait(3)
+    kill(live.cluster.controllers)
+    live.wait(95)
+    assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
+    live.wait(140)
+    assert live.power_mw() == pytest.approx(SAFE_MW)
+    assert largest_change_mw(live) <= LIMIT_MW
