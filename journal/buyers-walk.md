@@ -34,8 +34,9 @@ The `unknown` had a second cause. The leader corrects each sliced reading for it
 
 The changes were not run apart on the cluster. The first alone is shown by `tests/model/test_stop_curves.py`, and the second alone would probably have given the whole table.
 
-**Still open:** a real meter whose lag is far from its rating scatters the samples in the same way. The stop's measurement shows each server's true lag, as its fall less its overrun, and the leader could use that.
-For now the manual says to calibrate.
+A real meter whose lag is far from its rating scattered the samples in the same way. The agent now times the *beginning* of a slice while it measures a stop, since no queue of work can delay that,
+and moves the time that it reports with each reading by the difference. To log the lag with the job would outlast an agent's restart. But the lag belongs to the server, and the agent needs it too, to check a cap at a slice's top.
+On 20 simulated servers with a rating of 0.5 s, the sum's scatter fell from 7.0 to 0.46 kW with no lag, from 4.9 to 0.26 kW at 0.25 s, and from 6.0 to 1.5 kW at 1 s. All three verdicts went from `unknown` to `kept`.
 
 ## Where the reader had to guess
 

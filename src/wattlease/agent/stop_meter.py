@@ -7,6 +7,7 @@ from wattlease.model.stop_curves import (
     LEAST_WATCH_S,
     MOST_WATCH_S,
     StopReading,
+    extra_lag_s,
     has_fallen,
     measure_stop,
 )
@@ -42,6 +43,8 @@ class StopMeter:
     def read(self, draw_w: float, stopped_s: float, watch: StopWatch, now: LeaseTime) -> None:
         """`stopped_s` is negative unless the job is paused, and was last stopped that long ago."""
         pattern = watch.pattern
+        if pattern is not None and stopped_s >= 0:
+            stopped_s = watch.since_edge_s(now)
         unbroken, self._read_at = now - self._read_at <= GAP_S, now
         share = (draw_w - self._idle_w) / self._span_w
         if stopped_s < 0 or not unbroken:
@@ -64,6 +67,8 @@ class StopMeter:
             settle_s = self._ratings.pause_settle_s
             measure = measure_stop(self._readings, self._top, settle_s, pattern, self._misread)
             self.answer = StopMeasured(self.task.token, self.task.challenge, measure)
+            if measure is not None and pattern is not None:
+                watch.note_lag(extra_lag_s(self._readings, self._top, settle_s, pattern))
 
     def _is_over(self, after_s: float, pattern: Pattern | None) -> bool:
         if pattern is not None:

@@ -10,11 +10,13 @@ CALENDAR_STEP_S = SLOT_S
 
 
 class StopWatch:
-    __slots__ = ("_offset_s", "_paused_since", "_runner", "_stopped_at", "pattern")
+    __slots__ = ("_extra_lag_s", "_offset_s", "_paused_since", "_runner", "_stopped_at", "pattern")
 
     def __init__(self, runner: Calendar) -> None:
         self._runner = runner
         self._offset_s = 0.0
+        self._extra_lag_s = 0.0
+        """How much the meter was seen to lag beyond its rating. It is negative for a quick one."""
         self._paused_since: LeaseTime | None = None
         """No edge before this is known to have happened."""
         self._stopped_at: LeaseTime | None = None
@@ -47,7 +49,22 @@ class StopWatch:
                 self._paused_since, self._stopped_at = now, None
             self._offset_s = offset_s
 
+    def note_lag(self, extra_lag_s: float | None) -> None:
+        """None leaves the last finding as it is."""
+        if extra_lag_s is not None:
+            self._extra_lag_s = extra_lag_s
+
     def stopped_s(self, now: LeaseTime) -> float:
+        """The time to report with a reading. Less the rated lag, it gives the reading's place.
+
+        So under slices, it is moved by as much as the meter is known to be off that rating.
+        """
+        since_s = self.since_edge_s(now)
+        if self._extra_lag_s and self.pattern is not None and since_s >= 0 and self.is_whole(now):
+            return (since_s - self._extra_lag_s) % self.pattern.period_s
+        return since_s
+
+    def since_edge_s(self, now: LeaseTime) -> float:
         """The time since the last edge at which the job really stopped."""
         since_pause_s = NO_EDGE if self._stopped_at is None else now - self._stopped_at
         pattern = self.pattern
@@ -70,7 +87,7 @@ class StopWatch:
         since_slice_s = (
             pattern.position_s(now + self._offset_s) - pattern.run_s
         ) % pattern.period_s
-        return abs(since_slice_s - self.stopped_s(now)) < SLOT_S
+        return abs(since_slice_s - self.since_edge_s(now)) < SLOT_S
 
     def shows_top(self, ratings: Ratings, now: LeaseTime) -> bool:
         """Whether the meter now shows the job at its full draw, as far as slices go."""
@@ -85,7 +102,8 @@ class StopWatch:
         pattern = self.pattern
         if pattern is None:
             return after
-        shown_s = pattern.position_s(after + self._offset_s - ratings.meter_lag_s)
+        lag_s = ratings.meter_lag_s + self._extra_lag_s
+        shown_s = pattern.position_s(after + self._offset_s - lag_s)
         return after + (pattern.run_s - _flat_s(pattern, ratings) / 2 - shown_s) % pattern.period_s
 
 

@@ -24,6 +24,8 @@ MOST_WATCH_S = 10.0
 """A frozen job is watched until its draw has fallen, within these bounds."""
 AT_WORK = 0.8
 """Readings above this share of the job's draw show it at work, and those below show a fall."""
+AS_RATED_S = 0.15
+"""A meter that refreshes four times a second can seem this far off its rating by chance."""
 
 
 class StopMeasure(Struct, frozen=True, array_like=True, gc=False):
@@ -94,6 +96,27 @@ def measure_stop(
     # A meter that is quicker than rated hides a late fall, but cannot narrow a slice.
     lag_s = max(lag_s, overrun_s)
     return StopMeasure(_told(lag_s), left, overrun_s)
+
+
+def extra_lag_s(
+    readings: Sequence[StopReading], top: float, settle_s: float, pattern: Pattern
+) -> float | None:
+    """How much later than rated the meter showed a slice begin. None if it showed none begin.
+
+    Queued work can put off a slice's end, but not its beginning, so this is the meter's own doing.
+    """
+    left = min(share for _, share in readings)
+    if left >= AT_WORK * top:
+        return None
+    level, period_s = (top + left) / 2, pattern.period_s
+    rated_s = period_s - pattern.run_s + settle_s * (level - left) / (1 - left)
+    # The first reading is from before the stop, and bears no exact time.
+    for (to_s, high), (from_s, low) in pairwise(readings[:0:-1]):
+        if low < level <= high:
+            extra_s = from_s + (to_s - from_s) * (level - low) / (high - low) - rated_s
+            extra_s = (extra_s + period_s / 2) % period_s - period_s / 2
+            return extra_s if abs(extra_s) > AS_RATED_S else 0.0
+    return None
 
 
 def _told(lag_s: float) -> float:

@@ -222,10 +222,11 @@ def _is_rated(scenario: Scenario) -> bool:
     """The bounds are hard only within the hardware's ratings."""
     physics = scenario.physics
     worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
-    apart = "true_tail_s", "true_cap_settle_s"
+    apart = "true_tail_s", "true_cap_settle_s", "true_meter_lag_s"
     return not (
         any(getattr(physics, name) for name in worse if name not in apart)
         or (physics.true_cap_settle_s or 0) > physics.cap_settle_s
+        or (physics.true_meter_lag_s or 0) > physics.meter_lag_s
         or any(each.true_paused_w for each in scenario.server_types)
         or any(each.true_queue_s for each in scenario.workloads)
     )

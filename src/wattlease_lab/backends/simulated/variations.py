@@ -112,6 +112,14 @@ def quick_caps(rng: Random, plan: SimPlan) -> SimPlan:
     return replace(plan, scenario=replace(plan.scenario, physics=physics))
 
 
+def quick_meters(rng: Random, plan: SimPlan) -> SimPlan:
+    """Meters lag by less than their rating, unless they have been drawn as slower."""
+    physics = plan.scenario.physics
+    lag_s = physics.true_meter_lag_s or physics.meter_lag_s * rng.choice((0.0, rng.random()))
+    physics = replace(physics, true_meter_lag_s=lag_s)
+    return replace(plan, scenario=replace(plan.scenario, physics=physics))
+
+
 def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs on default settings, which time out if frozen. Some sites may slice their gangs."""
     scenario = troubles.with_default_jobs(rng, plan.scenario)
@@ -421,5 +429,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     spread_jobs: 0.2,
     shared_servers: 0.15,
     quick_caps: 0.08,
+    quick_meters: 0.06,
 }
 """In the order in which they apply, each with the share of runs that has it."""
