@@ -23,6 +23,7 @@ from wattlease.control.plan.raises import MISJUDGED, Raises, wanted_raises
 from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.plan.steadying import steadied_caps_w, steadied_servers
 from wattlease.control.plan.turn_room import (
     room_to_resume_w,
     with_room_to_resume,
@@ -54,6 +55,8 @@ class Carried(NamedTuple):
     uncapped: Mask
     """By server: it was paused to be measured, so its cap is not lowered as a paused one's is."""
     chosen: ChosenPlan | None
+    steadied: Mask | None = None
+    """By server: its swing is held down, so that others come back sooner."""
 
     @classmethod
     def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
@@ -117,6 +120,7 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
+    course = _with_swings_held(view, course, shed)
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(course.planner(), each)
@@ -176,6 +180,18 @@ def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
         goal = replace(goal, cap_w=cap_w)
         shed.take(goal, probes)
     return course._replace(plan=goal, carried=course.carried._replace(probed_since=since))
+
+
+def _with_swings_held(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
+    """Only under a standing limit. An event that is too deep would first get deeper still."""
+    goal, before = course.plan, course.carried.steadied
+    if not (course.wanted and all(each.limit.moving for each in course.wanted)):
+        return course._replace(carried=course.carried._replace(steadied=None))
+    steadied = steadied_servers(view, goal, np.zeros_like(view.run) if before is None else before)
+    if steadied.any():
+        goal = replace(goal, cap_w=steadied_caps_w(view, goal, steadied))
+        shed.take(goal, view.units.tally(steadied if before is None else steadied & ~before) > 0)
+    return course._replace(plan=goal, carried=course.carried._replace(steadied=steadied))
 
 
 def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:
