@@ -49,13 +49,14 @@ def light_phase_w(snapshot: SiteSnapshot) -> Floats:
 
 
 def wanted_raises(
-    snapshot: SiteSnapshot, plan: Plan, fine: Mask, first: Mask, parking: Mask
+    snapshot: SiteSnapshot, plan: Plan, fine: Mask, first: Mask, parking: Mask, fired: bool = False
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
     Paused servers among `first` go before all others. Some of those must run for `parking`.
+    `fired` says that a reserve's ladder has paused servers, and left their caps as they were.
     """
-    at = _raisable(snapshot, plan, fine)
+    at = _raisable(snapshot, plan, fine, fired)
     if not len(at):
         return Raises(at, *np.zeros((4, 0)))
     raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan))
@@ -78,7 +79,7 @@ def _turns(job_worth: Floats, row: Ints) -> Ints:
     return turn[row]
 
 
-def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
+def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask, fired: bool) -> Ints:
     """The servers that are far enough below the plan, and are fit to take a raise now."""
     units, allocations, changes = snapshot.units, snapshot.allocations, snapshot.envelope.changes
     short_w = plan.cap_w - snapshot.cap_w
@@ -103,6 +104,9 @@ def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
     fit &= ~(run & young & (changes.from_w[at] < snapshot.cap_w[at] - 1))
     # A job resumed or launched under a cap that is still falling would overshoot its claim.
     at_rest = snapshot.run | _is_settled(snapshot, slice(None))
+    if fired:
+        still = changes.capped_at < snapshot.now - snapshot.ratings.cap_check_s
+        at_rest |= still & (snapshot.top_cap_w <= snapshot.cap_w + 1) & snapshot.draws.sliced
     # A gang starts together, so no rank is launched until all have their shards.
     ready = phase == Phase.READY.value
     unready = units.tally(~snapshot.current | (phase < Phase.READY.value) | (ready & ~at_rest)) > 0

@@ -124,8 +124,9 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(course.planner(), each)
+    fired = any(each.limit.slack_w is not None for each in course.wanted)
     raises = wanted_raises(
-        view, course.plan, _far_under(view, course, shed), first, parking.next_up
+        view, course.plan, _far_under(view, course, shed), first, parking.next_up, fired
     )
     raises = raises[~(given.measuring | given.timing)[raises.servers]]
     yield

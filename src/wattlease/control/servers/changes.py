@@ -53,7 +53,7 @@ class Changes:
         """Its level then."""
         self.from_w = np.zeros(count, np.float32)
         """Where its last cap started from."""
-        self._capped_at = np.full(count, LONG_AGO)
+        self.capped_at = np.full(count, LONG_AGO)
         self._started_at = np.full(count, LONG_AGO)
         """When its job was launched or resumed, until a reading has shown it at work."""
         self._failed_at = np.full(count, LONG_AGO)
@@ -165,14 +165,14 @@ class Changes:
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
         """The cap in force, if none has failed. One that is silent caps itself in the end."""
         cap_w = standing.cap_w.copy()
-        moving = self._capped_at > standing.now - self._ratings.cap_settle_s
+        moving = self.capped_at > standing.now - self._ratings.cap_settle_s
         at = np.flatnonzero(moving | standing.silent)
         cap_w[at] = self._likely_caps_w(standing, draws, at)
         return cap_w
 
     def _likely_caps_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
         cap_w, now = standing.cap_w[servers], standing.now
-        if (moving := self._capped_at[servers] > now - self._ratings.cap_settle_s).any():
+        if (moving := self.capped_at[servers] > now - self._ratings.cap_settle_s).any():
             cap_w[moving] = self.falling_cap_w(servers[moving], now)
         if (silent := standing.silent[servers]).any():
             quiet, from_w = servers[silent], cap_w[silent]
@@ -210,7 +210,7 @@ class Changes:
         ratings, shown_s = self._ratings, self._ratings.meter_lag_s + 1e-3
         longest_s = ratings.pause_settle_s + float(draws.stop.lag_s.max(initial=0))
         longest_s = max(longest_s, ratings.cap_settle_s + PERIOD_S) + shown_s + 1e-3
-        verified: Mask = standing.heard > np.maximum(self.at, self._capped_at) + longest_s
+        verified: Mask = standing.heard > np.maximum(self.at, self.capped_at) + longest_s
         if not len(at := np.flatnonzero(~verified)):
             return verified
         running, changed_at = standing.running[at], self.at[at]
@@ -218,7 +218,7 @@ class Changes:
         settled_at = changed_at + np.where(running, ratings.cap_settle_s, stop_s)
         if (slicing := draws.sliced[at] & ~running).any():
             # A new cap can be checked only at the top of a slice. A stop may never take hold.
-            capped_at = self._capped_at[at] + ratings.cap_settle_s + PERIOD_S
+            capped_at = self.capped_at[at] + ratings.cap_settle_s + PERIOD_S
             stop_s = np.where(draws.running_share[at] < 1, stop_s, ratings.pause_settle_s)
             settled_at = np.where(slicing, np.maximum(capped_at, changed_at + stop_s), settled_at)
         verified[at] = standing.heard[at] > settled_at + shown_s
@@ -318,7 +318,7 @@ class Changes:
             return at
         draw_w = self._reading_w[at]
         cap_w = self.falling_cap_w(at, shown_at[at])
-        cap_w = np.where(shown_at[at] > self._capped_at[at], cap_w, inventory.min_cap_w[at])
+        cap_w = np.where(shown_at[at] > self.capped_at[at], cap_w, inventory.min_cap_w[at])
         under_w = np.minimum(np.minimum(cap_w, draws.low_w[at]), likely_w[at])
         light = draw_w < under_w * (1 - 2 * self._misread)
         # Until this first reading, it was taken to draw at least its lowest cap.
@@ -333,7 +333,7 @@ class Changes:
     def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
         """What is still to come of the raised caps that are seen to rise more slowly than rated."""
         ratings, cap_w = self._ratings, self._cap_w
-        young = self._capped_at > standing.now - ratings.cap_settle_s - ratings.cap_check_s
+        young = self.capped_at > standing.now - ratings.cap_settle_s - ratings.cap_check_s
         at = np.flatnonzero(young & (self.from_w < cap_w) & among & standing.running)
         draw_w = self._reading_w[at]
         due_w = self.falling_cap_w(at, standing.heard[at] - ratings.meter_lag_s)
@@ -359,7 +359,7 @@ class Changes:
         stood &= running == ran[at]  # A stop that is counted on for nothing may yet give all.
         self.trimmed[at] = trimmed = stood & (np.abs(level_w - was_w) < TRIM * level_w)
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
-        self._capped_at[at[first]] = self.at[at[first]]
+        self.capped_at[at[first]] = self.at[at[first]]
         # A further cap starts from where that order has got to, and not from where it leads.
         self.from_w[at] = np.where(first & falling & running, draw_w, self.from_w[at])
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
@@ -381,7 +381,7 @@ class Changes:
         at = at[(draw_w[at] <= FAR_ABOVE * standing.cap_w[at]) & (stopped_s[at] >= 0)]
         self.found_slicing[at] = True
         at = at[stopped_s[at] > self._ratings.pause_settle_s + draws.stop.lag_s[at]]
-        self.at[at] = self._capped_at[at] = LONG_AGO
+        self.at[at] = self.capped_at[at] = LONG_AGO
 
     def _level_before_w(
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats
@@ -403,7 +403,7 @@ class Changes:
         from_w = np.where(lapsed, lapsed_w, from_w)
         moved = (to_w != self._cap_w[at]) | unreported
         self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
-        self._capped_at[at[moved]] = heard[moved]
+        self.capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.
         ran = ran[at] | (standing.running[at] & (from_w > to_w + 1))
         was_w = draws[at].level_w(from_w.astype(np.float32), ran)
@@ -418,7 +418,7 @@ class Changes:
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
-        left = cap_left(self._ratings, at - self._capped_at[servers])
+        left = cap_left(self._ratings, at - self.capped_at[servers])
         return self._cap_w[servers] + (self.from_w[servers] - self._cap_w[servers]) * left
 
     def _start_w(self, servers: Ints, from_w: Floats, to_w: Floats, draws: Draws) -> Floats:
