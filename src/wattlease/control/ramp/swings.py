@@ -6,13 +6,14 @@ that swing down, so it claims no room until the raise that frees it, which must 
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, between, first_of_run, select
+from wattlease.control.arrays import Floats, between, excess, first_of_run, select
 from wattlease.control.plan.raises import Raises, light_phase_w
 from wattlease.control.ramp.claims import Swings, chance_of_a_step
 from wattlease.control.ramp.lapsed import surely_capped
 from wattlease.control.ramp.strays import MEMORY_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
+from wattlease.model.slices import PERIOD_S
 
 
 class HeldSwings:
@@ -25,7 +26,10 @@ class HeldSwings:
         at_work = snapshot.top_run | snapshot.draws.sliced
         self._step_w = between(self._cap_w - self._light_w, 0, snapshot.step_w) * at_work
         self.unit_steps_w = snapshot.units.sum(self._step_w + awaited_writes_w(snapshot))
-        self.claim = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
+        whole = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
+        self._muffled = self.unit_steps_w**2 * _chance_lost_to_slices(snapshot)
+        """By unit: the variance that its slices take from its swing, and a release gives back."""
+        self.claim = whole._replace(variance=max(whole.variance - self._muffled.sum(), 0.0))
 
     def after_each(self, raises: Raises) -> Swings:
         """The site's swings once each of these raises, and all before it, have landed."""
@@ -38,6 +42,7 @@ class HeldSwings:
         own_w = all_freed_w - (all_freed_w - freed_w)[first_of_run(row)]
         unit_w = self.unit_steps_w[row] + own_w
         grown = (2 * unit_w - freed_w) * freed_w * chance_of_a_step(snapshot.job_period_s[row])
+        grown += self._muffled[row] * (first_of_run(row) == np.arange(len(row)))
         return Swings(
             self.claim.total_w + all_freed_w,
             np.maximum(np.maximum.accumulate(unit_w), self.claim.widest_w),
@@ -55,6 +60,19 @@ def awaited_writes_w(snapshot: SiteSnapshot) -> Floats:
     """A gang that is asked for a checkpoint steps up too, whenever it reaches a safe point."""
     waiting = (snapshot.phase == Phase.SAVING.value) & (snapshot.allocations.save_s > 0)
     return snapshot.inventory.checkpoint_w * waiting
+
+
+def _chance_lost_to_slices(snapshot: SiteSnapshot) -> Floats:
+    """By unit. The ripple's claim has each slice at its tallest, so a sliced job's swing adds to a
+    rise only if the second begins or ends in a slice of its light phase.
+
+    Each end has half of the job's running share for its chance, which may be less than a step's.
+    """
+    units = snapshot.units
+    if not (sliced := snapshot.draws.sliced & ~snapshot.top_run & snapshot.responsive).any():
+        return np.zeros(units.count)
+    share = snapshot.draws.duty[units.heads] + snapshot.draws.stop.overrun_s[units.heads] / PERIOD_S
+    return excess(chance_of_a_step(snapshot.job_period_s) - share) * (units.tally(~sliced) == 0)
 
 
 def _with_strays(steps_w: Floats, snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
