@@ -8,7 +8,7 @@ the gang by about 2%, and frees that room for the jobs that wait. See journal/st
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Mask, excess, select
+from wattlease.control.arrays import Floats, Mask, select
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import light_phase_w
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -16,6 +16,9 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 BEGIN_S, END_S = 4.0, 0.5
 """Gangs are held once the climb would take the whole ramp for the first of these, and until it
 would take the second. A shorter climb is half over before their caps have settled."""
+LEAST_GAIN = 3.0
+"""The climb must also be this many times their swings, and they are let go once it is less than
+those. So a small gap that lasts holds nobody, however tight the ramp limit is."""
 LEAST_WAITING = 100
 """Of servers. Fewer come back in lumps, and more room would hardly change their pace."""
 
@@ -25,12 +28,15 @@ def steadied_servers(view: SiteSnapshot, goal: Plan, before: Mask) -> Mask:
     draws, site = view.draws, view.inventory.site
     short_w = draws.level_w(goal.cap_w, goal.run) - draws.level_w(view.cap_w, view.run)
     short_w *= view.controlled & ~before
-    climb_s = float(short_w.sum(dtype=float)) / ramp_limit.largest_step_w(site)
-    if climb_s < END_S:
+    climb_w, step_w = float(short_w.sum(dtype=float)), ramp_limit.largest_step_w(site)
+    # Where a limit for each minute sets the pace, room in each second is of no use.
+    if climb_w < END_S * step_w or ramp_limit.top_pace_w_per_s(site) < step_w:
         return np.zeros_like(before)
-    if climb_s < BEGIN_S or np.count_nonzero(excess(short_w)) < LEAST_WAITING:
-        return before & _can_be_held(view)
-    return (before | view.units.servers(_worth_holding(view, climb_s))) & _can_be_held(view)
+    if climb_w >= BEGIN_S * step_w and np.count_nonzero(short_w > 0) >= LEAST_WAITING:
+        more = before | view.units.servers(_worth_holding(view, climb_w / step_w))
+        if climb_w > LEAST_GAIN * view.step_w[more].sum():
+            return more & _can_be_held(view)
+    return before & _can_be_held(view) & bool(climb_w > view.step_w[before].sum())
 
 
 def steadied_caps_w(view: SiteSnapshot, goal: Plan, steadied: Mask) -> Floats:
