@@ -62,9 +62,11 @@ def test_a_trimmed_ladder_spares_small_jobs_at_a_gangs_rung_and_has_the_same_top
     kinds = ServerGroup("gpu", 8, 1150, 4650, 7400), ServerGroup("tiny", 12, 20, 40, 60)
     workloads = WORKLOADS[0], JobProfile("small", "tiny", 50, 0.5)
     jobs = JobGroup("work", 2, 4, weight=1000), JobGroup("small", 12)
-    live = LiveSite(jobs=jobs, workloads=workloads, server_types=kinds, layout={"halls": 1})
+    live = LiveSite(
+        jobs=jobs, workloads=workloads, server_types=kinds, layout={"halls": 1, "ramp_mw_per_s": 1}
+    )
     ladder = Ladder(view := live.snapshot(), 1e9)
-    rung = int(ladder.rungs[view.inventory.peak_w > 50, 0].min())
+    rung = int(ladder.rungs[view.inventory.peak_w > 100, 0].min())
     trimmed = ladder.trimmed(rung, 340.0)
     before_w, after_w = (each.from_now(1.0).mean_w for each in (ladder, trimmed))
     assert 280 < before_w[rung] - after_w[rung] <= 340

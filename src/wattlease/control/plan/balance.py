@@ -21,8 +21,10 @@ MOST_A_PASS = 1000
 """Of jobs. It bounds a round's work; what is left waits for the next."""
 LOOK_AHEAD = 200
 """Of jobs in their own order, in each pass. Most passes end well before that."""
-BACKLOG_S, MANY_JOBS = 1.0, 100
+LONG_QUEUE = 1.0, 100
 """A queue is long if it would fill the ramp for this time, and has so many jobs to choose from."""
+MANY_SERVERS, LONG_AMONG_MANY = 2000, (0.2, 20)
+"""On a large site the last jobs of a queue are its gangs, whose order matters most."""
 EVEN = 0.08
 """A long queue's ripple is first brought under this share of the limit, since each watt of ripple
 is a watt a second that cannot come back."""
@@ -110,8 +112,9 @@ def _making_room(
     """The jobs that go out of turn, because a smaller ripple lets all the rest go sooner."""
     even_w, size_w = EVEN * ramp_limit.largest_step_w(site), float(np.ptp(ripple_w))
     backlog_s = pulses.height_w[waiting].sum() / ramp_limit.largest_step_w(site)
-    few = np.count_nonzero(pulses.height_w[waiting]) < MANY_JOBS
-    if size_w <= even_w or backlog_s < BACKLOG_S or few:
+    least_s, least_jobs = LONG_AMONG_MANY if len(site.servers) >= MANY_SERVERS else LONG_QUEUE
+    few = np.count_nonzero(pulses.height_w[waiting]) < least_jobs
+    if size_w <= even_w or backlog_s < least_s or few:
         return np.zeros(0, np.intp)
     gain = _gain(pulses, np.full(len(waiting), -1.0), ripple_w) / np.maximum(pulses.height_w, 1)
     gain /= np.linspace(1, LAST_IN_LINE, len(waiting))

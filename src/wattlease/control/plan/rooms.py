@@ -44,6 +44,8 @@ class WantedRises(NamedTuple):
     """It is paused in order to see what that gives."""
     slices_stay: bool
     """The plan keeps some jobs sliced."""
+    fired: bool = False
+    """A reserve is firing, and its buyer counts each second in which it gives too much."""
 
 
 def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:

@@ -143,6 +143,7 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
         first,
         given.measuring,
         slices_stay=bool((~course.plan.run & view.draws.sliced & ~shed.run).any()),
+        fired=fired,
     )
     promised = (each for each in course.wanted if each.limit.promised)
     over = frozenset(each.limit.id for each in promised if may_be_over(each, view, shed))

@@ -213,7 +213,7 @@ class RampDesk:
         Afterwards it does not, since that made the reference site's recovery 7% slower.
         """
         book, now, at = self.book, snapshot.now, raises.servers
-        if len(at) < LONG_QUEUE or not wanted.rooms or wanted.first[at].any():
+        if len(at) < LONG_QUEUE or not wanted.rooms or wanted.fired or wanted.first[at].any():
             return len(at) > 0
         if book.free_w(now) < SLIVER * book.room_w and not is_outgrown(ripple, snapshot):
             book.note_wait(Cause.RAISE, Priority.ORDINARY, now)
