@@ -77,3 +77,29 @@ Nor is the defence against faults beyond the budget any later. Before, the gover
 | and wants no raise of a server that has yet to answer its pause | 115 | 106 | 104 |
 
 The middle row surprised me. The plan wanted some of those servers to run, took them to be at rest because no change had been reported, and capped others to make room for raises that could not work.
+
+## Giving the cover back
+
+**Problem.** With no second shed, `called` still peaked at 120.3% and settled at 111.8% (real processes, seed 82011). The first shot is 119%, nearly all of the excess being cover for silent servers.
+To be under 105% after 11 s, 2.3 MW must come back. Nothing came back for 2.5 s, and then 0.15 MW/s, while the steepest true rise was under half of the limit.
+
+These ran the leader on arrays in place of 12,000 servers, on four seeds. The arrays' slices draw less than the leader thinks, so they read about two points high. Each change is against the row before that was kept.
+
+| change | peak | settled high | kept |
+| --- | --- | --- | --- |
+| Resume without waiting for a cap to settle, since a ladder's pause moves no cap | 119.1 to 120.5% | 105.9 to 109.3% | yes |
+| Move the last small jobs above the gang at which a call stops | 0 to 0.3 less | no clear change | yes |
+| Tolerate a ripple of 0.18 of the limit, not 0.3 | the same | 1.7 less to 3.2 more | no |
+| Hold the gangs' swings, as under a standing limit | 0.2 to 1.8 more | 0.6 to 11 more | no |
+| Claim for a sliced job's swing only while it runs. The ripple already has each slice at its tallest | 0.5 less | 0.4 more to 3.7 less | yes |
+| Even out the last 20 jobs of a queue, not only the last 100 | the same | 0.5 less, at 7 s | yes, from 2,000 servers |
+| Skip no round for having little room | the same | 0.5 less, at 7 s | yes, in a firing |
+| Split a gang that does not fit | the same | 0.6 more, at 7 s | no |
+
+Holding swings first takes the site lower, and 3 MW is too short a climb to earn that back.
+On real processes, before the last two that were kept, `called` peaked at 117.9% and settled at 106.2% (seed 82012).
+
+## A call in the last moment
+
+In `simulate --mandatory-limits --seed 43070026` a call was sent 28 ms before its period ended. It went to a controller that was cut off, and the client's next try, 0.1 s later, was refused.
+A call could carry its sender's time, but plain clients send none, and the relays would still need the old ladder. So calls are taken for 1 s more, and relays keep the arm for that long. A fall in frequency gets no such second.

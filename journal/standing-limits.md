@@ -101,3 +101,19 @@ which costs one bound and only then. Keeping more than a failover out of every d
 | Each adapter serves metrics of its own | Silent unless the operator adds a scrape target, and status and the page would not know |
 | The leader remembers who has polled it | A failover forgets a dead adapter |
 | **Adapters check in, and the first check-in is logged** | A retired adapter has to be forgotten by a command |
+
+## Holding swings during a climb
+
+**Problem.** The rise from the floor made three quarters of the unused share, and 24 training gangs made four fifths of the variance behind the swings' claim.
+I had thought that to cap them would cost as much work as it wins. That was wrong: they lose 2 to 3% for 20 s, and thousands of sliced servers come back 8 s sooner.
+
+| `follow`, real processes, one run each | unused share | work lost | MJ until the cut | cut and after | at the floor | the rise |
+| --- | --- | --- | --- | --- | --- | --- |
+| before, seed 6102 | 7.9% | 7.57% | 16 | 29 | 7 | 115 |
+| gangs held at their light phase, seed 82021 | 7.2% | 7.79% | 16 | 32 | 10 | 94 |
+| with that, even releases, and smaller claims for silent servers and sliced jobs, seed 82022 | 5.2% | 7.59% | 17 | 20 | 6 | 67 |
+
+With even releases already in, holding took the rise from 85 to 74 MJ, on arrays that stand in for the servers.
+
+A gang is held if the room that it frees over the climb is more than its own return will claim, so no size had to be chosen. My first rule for letting go went by the ramp limit alone.
+Under a very tight limit some small gap would always have been left, and the gangs held for ever. The gap must now also exceed their swings.
