@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import advances, eventually, exit_code, job_python, scan, snapshot
-from wattlease.job.stuck_saves import STUCK_SAVE, STUCK_VARIABLE
+from wattlease.control.jobs.checkpoints import PATIENCE_S
+from wattlease.job.stuck_saves import STUCK_S, STUCK_SAVE, STUCK_VARIABLE
 from wattlease.model.ports import SaveError
 
 SAVES_TOGETHER = """
@@ -40,6 +41,10 @@ def gang_whose_save_has_raised(yard, *variables):
 def test_a_gang_fails_when_one_ranks_save_raises_before_its_collective(yard):
     _, raising = gang_whose_save_has_raised(yard, f"{STUCK_VARIABLE}=1")
     assert exit_code(raising) == STUCK_SAVE and "no room" in scan(raising).cause
+
+
+def test_by_default_it_waits_for_as_long_as_a_job_may_take_to_write_its_files():
+    assert STUCK_S == PATIENCE_S
 
 
 def test_the_cause_is_told_meanwhile_and_a_gang_whose_other_rank_was_only_slow_goes_on(yard):

@@ -58,7 +58,8 @@ class LeaseMonitor:
         no_quorum = _has_no_quorum(self._site, down)
         self._no_quorum_s = min(self._no_quorum_s, now_s) if no_quorum else np.inf
         # One that reaches a relay again may be given what is left of the last quorum's lease.
-        self._since_s[~_cut_off(self._site, down)] = self._no_quorum_s
+        if now_s < self._no_quorum_s + self._site.timing.lease_s:
+            self._since_s[~_cut_off(self._site, down)] = self._no_quorum_s
 
     def excess(self, draw_w: Floats) -> NDArray[np.uint64]:
         """By server: 0 up to its safe cap, 1 above it, and 2 if its meter must show that."""

@@ -13,6 +13,7 @@ import trustme
 
 from tests.adapters.kubernetes.test_kubelet_grace import kubelet
 from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, pod
+from tests.adapters.kubernetes.test_whole_offer import ended_by_its_kubelet
 from tests.runner.harness import eventually
 from wattlease.kube.logins import log_in
 from wattlease.model.jobs import Tenants
@@ -114,6 +115,11 @@ def test_with_no_api_server_or_no_login_slices_go_on_though_a_container_restarts
 def test_a_pod_stays_sliced_as_it_restarts(node, fields):
     node.hears("MODIFIED", pod(status={"started": False}, **fields))
     node.container.rmdir()
+    assert node.stops_its_pod()
+
+
+def test_a_pod_stays_sliced_while_its_kubelet_ends_it(node):
+    node.hears("MODIFIED", ended_by_its_kubelet(pod(**PROBED)))
     assert node.stops_its_pod()
 
 

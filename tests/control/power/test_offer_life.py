@@ -67,6 +67,22 @@ def test_an_offer_stands_though_jobs_end_in_an_event_and_the_leader_dies(source)
     live.assert_kept(event)
 
 
+@pytest.mark.slow
+def test_a_new_leaders_first_offers_for_a_booking_stand_though_time_limits_end_near_its_start():
+    live = LiveSite(jobs=(JobGroup("work", 12),))
+    for number in range(8):
+        live.submit(f"brief{number}", time_limit_s=60 + 0.25 * number)
+    limits_end_s = live.world.t_s + 60
+    live.wait(25)
+    live.cluster.leader().kill()
+    for number in range(16):
+        notice_s = limits_end_s - 1 + 0.25 * number - live.world.t_s
+        offer_mw = live.event(f"{number}?", 10, notice_s=notice_s, drop_mw=99).feasible_mw
+        event = live.event(f"{number}", 10, notice_s=notice_s + 0.24, drop_mw=offer_mw)
+        assert event.result == "accepted", event.reason
+        live.ask(api.CancelEvent(event.id))
+
+
 def test_a_new_leader_counts_from_no_offer_that_has_expired():
     assert offer_taken_from_the_next_leader("refusal", after_s=5)[1].result == "refused"
 

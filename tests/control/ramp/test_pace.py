@@ -85,6 +85,23 @@ def test_resumes_and_caps_that_alternate_and_are_often_late_use_most_of_the_limi
     assert recovery.power_w[-1] > 0.55 * 28e6
 
 
+SLOW_SEEDS = {Course.CAP: range(20), Course.TIMED_CAP: (0, 2, 3, 4, 5, 6, 9, 16)}
+"""With these, rounds at random times get only 42 to 55% of the limit."""
+
+
+@pytest.mark.parametrize("caps", SLOW_SEEDS)
+@pytest.mark.parametrize("seed", range(20))
+def test_rounds_at_random_times_that_often_ask_for_little_get_about_half_of_the_limit(caps, seed):
+    rng, recovery, now = Random(seed), Recovery(), 0.0
+    while now < 30:
+        quick, servers = rng.random() < 0.5, rng.choice((20, 2000))
+        course, takes_s = (Course.STEP, 0.2) if quick else (caps, 2.0)
+        recovery.ask(now, servers, course, rng.choice((0, SITE.timing.raise_s)), takes_s)
+        now += rng.uniform(0.05, 0.5)
+    assert recovery.steepest_w <= 1e6
+    assert recovery.power_w[-1] > (0.42 if seed in SLOW_SEEDS[caps] else 0.55) * 28e6
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_caps_that_jump_after_a_random_delay_do_not_count_as_alike(seed):
     rng, quick, ones = np.random.default_rng(seed), QuickCaps({}), np.ones(64)

@@ -41,13 +41,21 @@ def test_a_server_above_its_safe_cap_is_caught_at_the_stated_time():
     assert over_at(STATED_S, draw_w=500) == 0
 
 
-def test_a_server_whose_cut_ends_just_after_the_quorum_was_lost_may_have_a_lease():
+def audit_with_the_quorum_lost_at_20_s(cut_ends_s, at_s):
     watch, no_quorum = LeaseMonitor(SITE), {"controller-0", "controller-1"}
-    for down, at_s in (({"gpu-1"}, 0), ({"gpu-1", *no_quorum}, 20), (no_quorum, 20.1)):
-        watch.set_down(down, at_s)
-    plant = np.full(6, 900.0), np.full(6, False), np.full(6, 0)
-    assert watch.audit(20 + STATED_S - 0.01, *plant) is None
-    assert watch.audit(20 + STATED_S, *plant).over == 6
+    for down, since_s in (({"gpu-1"}, 0), ({"gpu-1", *no_quorum}, 20), (no_quorum, cut_ends_s)):
+        watch.set_down(down, since_s)
+    return watch.audit(at_s, np.full(6, 900.0), np.full(6, False), np.full(6, 0))
+
+
+def test_a_server_whose_cut_ends_just_after_the_quorum_was_lost_may_have_a_lease():
+    assert audit_with_the_quorum_lost_at_20_s(20.1, 20 + STATED_S - 0.01) is None
+    assert audit_with_the_quorum_lost_at_20_s(20.1, 20 + STATED_S).over == 6
+
+
+def test_one_whose_cut_outlasts_the_last_quorums_lease_has_none():
+    cut_ends_s = 20 + SITE.timing.lease_s
+    assert audit_with_the_quorum_lost_at_20_s(cut_ends_s, cut_ends_s + 0.1).over == 1
 
 
 def test_under_a_minute_ramp_it_is_caught_once_the_longest_lease_has_ended():
