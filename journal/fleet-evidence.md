@@ -62,3 +62,7 @@ The next sweep found two faults, both in a site's table of loads. Both tests are
 | --- | --- | --- |
 | 42030002 | A new job was paused and capped again and again to measure it, so it was never read at ease. It kept a guess of 2.3 kW from its ramp-up, of a true 5.3 kW, and 1.3 kW of its hall were said to have gone. The site would have shed too much | A job with no figure of its own counts at least at what its meter has proved |
 | 43020006 | A gang finished during a failover. For a moment its servers said that it was done, while their meters still showed it. The baseline had that power and its load did not, so a later drop would have counted from 4% too much | A finished job is in a baseline's load for as long as it is in its power |
+
+Seed 43020044 was the fleet's own. A refusal took 5 s, since a site had just lost its controllers, and two jobs ended meanwhile. The refusal's offer still counted their load, so it was refused when taken at once. It now leaves out whatever load has gone during the talks.
+
+On seeds from 610001, the five weakened rules were caught after 1, 3, 2, 5 and 13 runs, in the order of the table above. Each of those seeds passes with the real code.

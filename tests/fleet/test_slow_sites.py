@@ -42,6 +42,15 @@ def test_a_second_split_spares_a_site_that_was_slow_with_the_first(slow_s, holds
     assert sum(limit_mw or 7400e-6 for limit_mw in fleet.limits_mw()) <= answer.target_mw
 
 
+def test_a_slow_refusal_offers_nothing_of_the_load_that_has_ended_meanwhile():
+    fleet = LiveFleet()
+    fleet.ask(api.CancelJob(fleet.sites[0].genesis.running[0].id), site=0)
+    fleet.cut(2)
+    refusal = fleet.event("no", drop_mw=0.13)
+    assert refusal.result == "refused"
+    fleet.accepted(drop_mw=refusal.feasible_mw)
+
+
 def test_a_burst_of_polls_renews_a_sites_hints_only_once():
     fleet = LiveFleet(weights=(1,))
     status, controller, made_at = fleet.ask(api.GetStatus(), site=0), fleet.sites[0].leader(), []

@@ -130,7 +130,8 @@ class FleetAnswers:
             if (outcome := talks.advance(now)) is None:
                 return None
             if isinstance(outcome, Impasse):
-                _refuse(event, outcome, talks.window.due_s - self._clock.seconds(now))
+                left_s = talks.window.due_s - self._clock.seconds(now)
+                _refuse(event, outcome, left_s, self._offers.fallen_since_w(event, talks.stakes))
             else:
                 split = agreed_split(event, talks, outcome, self._clock.seconds(now))
                 event.confirmed = not any(hold.safe_w for hold in outcome.values() if hold)
@@ -170,8 +171,12 @@ def _unheld(old: EventRecord, new: EventRecord, calendar_s: float) -> ShareWindo
     return ShareWindow(calendar_s, min(due_s, old.end.timestamp()), new.end.timestamp())
 
 
-def _refuse(event: EventRecord, impasse: Impasse, left_s: float) -> None:
-    event.target_w, event.feasible_w, event.reason = None, feasible_w(event, impasse), impasse.why
+def _refuse(event: EventRecord, impasse: Impasse, left_s: float, fallen_since_w: float) -> None:
+    event.target_w, event.feasible_w, event.reason = (
+        None,
+        max(feasible_w(event, impasse) - fallen_since_w, 0.0),
+        impasse.why,
+    )
     if impasse.least_w is not None:
         firm = (
             f"power is firm down to {watts(impasse.least_w)}"

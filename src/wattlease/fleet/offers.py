@@ -72,6 +72,17 @@ class FleetOffers:
         check_times(event, calendar, now - self._sites.since)
         return event, {site: Stake(it.baseline_w, it.peak_w) for site, it in facts.items()}
 
+    def fallen_since_w(self, event: EventRecord, stakes: Split) -> float:
+        """How much less load a drop would count from now, than when this event was drafted.
+
+        Its talks can take seconds, and the offer in its refusal will be taken by a new request.
+        """
+        if event.request.baseline_mw or event.revision:
+            return 0.0
+        contacts = filter(None, map(self._sites.contacts.get, stakes))
+        load_w = sum(it.facts.baseline_w - it.facts.fallen_w for it in contacts if it.facts)
+        return max(event.baseline_w - (event.fallen_w or 0.0) - load_w, 0.0)
+
     def offer(self, request: api.GetOffer, reply: Reply, now: LeaseTime) -> None:
         hinted = self._standing(request.hall, now)
         if request.indicative:
