@@ -1,6 +1,6 @@
 """From a request to its acceptance at 12,000 servers, under 500 status reads a second.
 
-python bench/acceptance.py [--events 100] [--runs 1] [--whole-offer] [--scale 1]
+python bench/acceptance.py [--events 100] [--runs 1] [--whole-offer] [--scale 1] [--reads 500]
 
 Each event asks for 6 MW from a site that is back at full power, in turn within 1 s and 10 s. So
 each is shed, confirmed by the agents and committed before its answer. It is then cancelled.
@@ -18,11 +18,11 @@ DEADLINES_S = 1, 10
 BACK_SHARE = 0.97
 
 
-def measure(table, box, events, whole_offer):
+def measure(table, box, events, whole_offer, reads_per_s):
     deadlines_s = DEADLINES_S[:1] if whole_offer else DEADLINES_S
     times_s = {deadline_s: [] for deadline_s in deadlines_s}
     term = box.client.status().term
-    with live.reading(box, table) as reads:
+    with live.reading(box, table, reads_per_s) as reads:
         box.client.warm()
         for number in range(1, events + 1):
             live.until_whole(box, BACK_SHARE)
@@ -51,11 +51,12 @@ def main():
     parser.add_argument("--events", type=shared.positive, default=100)
     parser.add_argument("--whole-offer", action="store_true")
     parser.add_argument("--scale", type=float, default=1, help="the share of those servers")
+    parser.add_argument("--reads", type=shared.positive, default=live.READS_PER_S, help="a second")
     given = parser.parse_args()
     table, like = shared.Table(given), "rated" if given.whole_offer else "calm"
     for seed in shared.seeds(given):
         with live.open_site("acceptance", seed, given.out, like, given.scale) as box:
-            measure(table, box, max(given.events, len(DEADLINES_S)), given.whole_offer)
+            measure(table, box, max(given.events, len(DEADLINES_S)), given.whole_offer, given.reads)
     table.finish()
 
 

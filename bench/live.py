@@ -54,8 +54,8 @@ class Reads:
     Set `accepted.value` to each accepted event's number: a later read that lacks it is stale.
     """
 
-    def __init__(self, context, profile):
-        self._profile = profile
+    def __init__(self, context, profile, per_s):
+        self._profile, self._per_s = profile, per_s
         self.accepted, self.answered, self.failed, self.stale = (
             context.RawValue("q") for _ in range(4)
         )
@@ -72,7 +72,7 @@ class Reads:
         async with asyncio.TaskGroup() as group:
             for turn, client in zip(count(1), cycle(clients)):
                 group.create_task(self._read(client))
-                await asyncio.sleep(began + turn / READS_PER_S - time.monotonic())
+                await asyncio.sleep(began + turn / self._per_s - time.monotonic())
 
     async def _read(self, client):
         newest = self.accepted.value
@@ -86,13 +86,13 @@ class Reads:
 
 
 @contextmanager
-def reading(box, table):
+def reading(box, table, wanted_per_s=READS_PER_S):
     context = multiprocessing.get_context("spawn")
-    reads = Reads(context, box.cluster.profile("read"))
+    reads = Reads(context, box.cluster.profile("read"), wanted_per_s)
     process = context.Process(target=reads.run, daemon=True)
     process.start()
     try:
-        while reads.answered.value < READS_PER_S and process.is_alive():
+        while reads.answered.value < wanted_per_s and process.is_alive():
             time.sleep(0.1)
         began, before = time.monotonic(), reads.answered.value
         yield reads

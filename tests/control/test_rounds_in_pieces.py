@@ -98,6 +98,15 @@ def test_an_answer_does_not_wait_for_the_five_percent_that_may_be_cut_off(live):
     live.assert_kept(event)
 
 
+def test_an_answer_does_not_wait_for_a_straggler_that_would_cap_itself_in_time(live):
+    live.wait(12)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers[:3])
+    asked_s = live.world.t_s
+    event = live.event("e", 10, hold_s=5, drop_mw=0.015)
+    assert live.world.t_s - asked_s < 0.3
+    live.assert_kept(event)
+
+
 def test_a_flood_of_events_leaves_most_rounds_whole():
     work, cut = LongWork(), []
     for number in range(10 * OF_LAST):

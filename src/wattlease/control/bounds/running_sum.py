@@ -13,8 +13,8 @@ been obeyed. Each new report then only chooses which term its server has:
 Anything else may be a start, a lapse, a restart, a save or a failed cap.
 
 A server that is cut off never answers, but it caps itself when its lease ends. A look counts on
-that once the answer is overdue. The sum may do so as soon as those that have yet to answer are no
-more than the fault budget allows: see `give_up_on_the_rest`.
+that once the answer is overdue. The sum may do so as soon as most servers have answered:
+see `give_up_on_the_rest`.
 """
 
 from typing import Any
@@ -24,11 +24,12 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, excess
 from wattlease.control.bounds.acknowledged import ACKNOWLEDGED
 from wattlease.control.bounds.allowances import chance_cover_w
-from wattlease.control.bounds.cover import unspent
 from wattlease.control.bounds.descent import Descent, Outset
+from wattlease.control.frozen import derived
 from wattlease.control.servers.foresight import LastLook
 from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.standing import LATE_ANSWER
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -57,8 +58,9 @@ class RunningSum:
         then = view.envelope.server_table
         self._heard, self._on_at = then.readings["heard"].copy(), then.switches.on_at.copy()
         self._awaited = self._owing & view.responsive & self._inside
+        self._asked = np.count_nonzero(self._awaited)
         self.given_up: Ints = np.zeros(0, np.intp)
-        """The servers that count as cut off, though their answers are not yet overdue."""
+        """The servers that count as cut off, though the view has them as responsive."""
         self._lapses: Floats | float = 0.0
         """What that changes in each of the totals."""
         self._recount(np.flatnonzero((last.table.rise_cap_w > then.rise_cap_w) & self._inside))
@@ -95,30 +97,37 @@ class RunningSum:
         self._recount(servers)
         return self.hoped_w < hoped_w
 
-    def give_up_on_the_rest(self) -> None:
-        """Count on the leases of the servers that have yet to answer, if those are few enough.
+    def give_up_on_the_rest(self, now: LeaseTime) -> None:
+        """Count on the leases of those that have yet to answer, once most have, or all are late.
 
         Every lease that is granted from now on carries its server's order. So each of them either
         obeys or lapses within a lease's length, and counts at the higher of those two levels.
         """
-        view, servers = self._view, np.flatnonzero(self._awaited)
-        if not 0 < len(servers) <= unspent(view):
-            return
-        # Any other has sent news of its own, or could be running under an earlier leader's order.
-        plain = self._terms[_LEVEL, servers] == self._before[_LEVEL, servers]
-        plain &= view.current[servers] & ~view.envelope.standing.doubted[servers]
-        outset = Outset.of(view, self._before[_LEVEL], view.inventory.safe_cap_w, servers[plain])
-        descent = Descent(view.inventory, outset, self.at - view.now, 0.0)
-        if descent.lapses_count:
-            self.given_up = servers[plain]
-            self._lapses = self._lapse_terms(descent, self.given_up)
+        view, left = self._view, np.count_nonzero(self._awaited)
+        overdue = now > view.now + LATE_ANSWER * view.inventory.site.timing.reach_s
+        if left and (overdue or 2 * left < self._asked) and self._lapse_terms is not None:
+            # Any other has sent news of its own, or may be under an earlier leader's order.
+            plain = self._awaited & (self._terms[_LEVEL] == self._before[_LEVEL])
+            self.given_up = np.flatnonzero(plain & view.current & ~view.envelope.standing.doubted)
+            self._lapses = self._lapse_terms.take(self.given_up, axis=1).sum(axis=1, dtype=float)
 
-    def _lapse_terms(self, descent: Descent, servers: Ints) -> Floats:
-        from_w = descent.outset.level_w
-        to_w = np.maximum(self._view.envelope.leaseless_w[servers], self._after[_LEVEL, servers])
-        fall_w = (from_w - descent.after_lapse_w(from_w, to_w)).sum(dtype=float)
-        risk = descent.lapse_risk(excess(from_w - to_w))
-        return np.array([-fall_w, risk.beyond_w[self.scope], risk.variance[self.scope], 0])
+    @derived
+    def _lapse_terms(self) -> Floats | None:
+        """By server: what giving up on it adds to its terms. None if no lease ends in time."""
+        view, from_w = self._view, self._before[_LEVEL]
+        to_w = np.maximum(view.envelope.leaseless_w, self._after[_LEVEL])
+        caps_w = view.top_cap_w, view.inventory.safe_cap_w
+        outset = Outset(
+            view.draws, from_w, excess(from_w - to_w), *caps_w, view.allocations.pause_s
+        )
+        descent = Descent(view.inventory, outset, self.at - view.now, 0.0)
+        if not descent.lapses_count:
+            return None
+        change_w, risk = (
+            descent.after_lapse_w(from_w, to_w) - from_w,
+            descent.lapse_risk(outset.drop_w),
+        )
+        return np.array([change_w, risk.beyond_w.values, risk.variance.values, 0 * change_w])
 
     def _recount(self, servers: Ints) -> None:
         if not len(servers):

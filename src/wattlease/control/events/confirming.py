@@ -45,7 +45,7 @@ class Confirmer:
         round_s: float,
         is_large: bool,
     ) -> None:
-        """On a site that `is_large`, the last few answers are seldom worth waiting for."""
+        """On a site that `is_large`, the last answers are seldom worth waiting for."""
         self._events, self._observer, self._observe = events, observer, observe
         self._round_s, self._is_large = round_s, is_large
         self.look_s = LULL_S + round_s * events.inventory.count / 1e6
@@ -88,7 +88,7 @@ class Confirmer:
             if total.take_news():
                 self._lowered_at = now
             if self._is_large and total.mean_w > most_w:
-                total.give_up_on_the_rest()
+                total.give_up_on_the_rest(now)
             if total.mean_w <= most_w and total.mean_w + total.gaps_w <= max(levels.top_w, most_w):
                 self.confirmed_by[1].append(total)
                 self._events.confirm(limit, now)

@@ -22,8 +22,6 @@ def looked_w(total: RunningSum, now: float) -> float:
     """The bound that the sum stands for. The look is not kept, so the run goes on unchanged."""
     table = thawed(total.last.table.frozen())
     table.take_acknowledgements()
-    if len(total.given_up) > total.last.view.inventory.silent_budget:
-        raise ViolationError("envelope", "an event was confirmed with over 5% of answers missing")
     table.owed_since[total.given_up] = LONG_AGO
     bound = confirmed(total.last.retaken(freeze(table), now), total.at)[total.scope]
     return bound.mean_w - bound.offset_w
