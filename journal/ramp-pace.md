@@ -45,3 +45,4 @@ Each change from caps to resumes has to wait for the caps' tail. So we gave each
 We think that turns hold back the resumes, whose own caps can be raised only seconds later, and spend the caps' turn on last steps that are claimed and hardly used.
 The real leader had never been at half of the limit here. That figure came from a test of the book which asked for only 20 servers in half of its rounds, and waited up to 0.5 s between them.
 Asked as the leader asks, the same mix gets 0.69 to 0.77, though half of its orders arrive as late as they may. On 150 servers, where one resume is an eighth of the limit, a mix gets 0.71.
+The book's own rule for such a mix is unchanged, and that test's workload gives the same 0.43 to 0.63 as before.

@@ -35,7 +35,7 @@ what the hedge had bent. And the usual shifts began whenever the known ripple pa
 
 The hedge is a true beat of up to 35% of the limit, where there was none. On a small site one server's slice is more than that, so it is used only where slices are fine.
 
-With real processes and the first two changes, `rated` on seed 930201 went from 115.2% and 49.8% to 110.0% and 44.0%, and its recovery from 48.8 s to 41.5 s. So the old figures are not regained.
+With real processes and the first two changes, `rated` on seed 930201 went from 115.2% and 49.8% to 110.0% and 44.0%, and its recovery from 48.8 s to 41.5 s. With the third it gave 108.9% and 42.3%. Each is one run. So the old figures are not quite regained.
 What is left is mostly gangs of 64. One claims 166 kW and up to 120 more for the gap that it leaves, and about 180 are free, so it holds up the queue for seconds and then goes in parts.
 To release it during its own slice, while lone jobs are shifted into its place, would be the next step.
 
