@@ -44,7 +44,7 @@ At its worst:
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `Governor`               prices, and the credit or debt of a window's mean so far
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
-  `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
+  `Glides.*`, `Stagger`    the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the inventory allows
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged

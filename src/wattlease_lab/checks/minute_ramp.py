@@ -9,7 +9,7 @@ import numpy as np
 from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding, MinuteRampTerms
 from wattlease_lab.checks.means import means_before
 from wattlease_lab.checks.outages import controllers_lost
-from wattlease_lab.checks.windows import exchanges
+from wattlease_lab.checks.windows import Exchange, exchanges
 from wattlease_lab.record import DrillRecord, MeterTrace
 
 MINUTE_S = 60
@@ -56,20 +56,27 @@ def largest_change(
     return largest
 
 
+def asked_fall(event: Exchange) -> AskedFall:
+    return AskedFall(event.sent.t_s, event.due_s, event.answer.baseline_mw - event.target_mw)
+
+
+def is_steep(fall: AskedFall, mw_per_min: float) -> bool:
+    return fall.drop_mw > STEEP_SHARE * (mw_per_min * (fall.due_s - fall.sent_s) / MINUTE_S)
+
+
 def _asked_falls(record: DrillRecord, amended: Amended) -> Iterator[AskedFall]:
     for event in exchanges(record.history):
         if event.sent.id in amended:
             yield from amended[event.sent.id]
         elif event.accepted:
-            yield AskedFall(event.sent.t_s, event.due_s, event.answer.baseline_mw - event.target_mw)
+            yield asked_fall(event)
 
 
 def _steep(falls: Iterator[AskedFall], mw_per_min: float) -> Iterator[tuple[float, float, float]]:
     """Each one's request, the time at which its whole drop shows in a mean, and that drop."""
     for fall in falls:
-        allowed_mw = mw_per_min * (fall.due_s - fall.sent_s) / MINUTE_S
-        if fall.drop_mw > STEEP_SHARE * allowed_mw:
-            yield fall.sent_s, fall.due_s + MEAN_S, fall.drop_mw
+        if fall.settled_s is not None or is_steep(fall, mw_per_min):
+            yield fall.sent_s, (fall.settled_s or fall.due_s) + MEAN_S, fall.drop_mw
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:

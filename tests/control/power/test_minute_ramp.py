@@ -171,3 +171,17 @@ def test_maintenance_that_ends_with_no_controller_ends_the_leases_in_turn():
     live.wait(140)
     assert live.power_mw() == pytest.approx(SAFE_MW)
     assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
+    live = gentle_site()
+    answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
+    live.wait(100)
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.wait(135)
+    live.cluster.network.cut.clear()
+    live.wait(10)
+    assert live.status().at_risk
+    live.wait(90)
+    assert live.power_mw() <= answer.target_mw
+    assert largest_change_mw(live) <= LIMIT_MW

@@ -16,6 +16,7 @@ from wattlease.control.plan.aiming import choose
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.power.catch_ups import LOST_SHARE, CatchUps, aimed_at, unhurried
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
@@ -47,6 +48,7 @@ class Glides:
         self._heights: dict[LimitId, _Height] = {}
         self._unders_w: dict[LimitId, tuple[LeaseTime, float]] = {}
         """By limit: when it was last planned for, and how far under its target that plan came."""
+        self._catch_ups = CatchUps()
         self.limits: list[Limit] = []
         """The lowest glide of each scope, for the governor."""
         self.ahead: list[Limit] = []
@@ -54,13 +56,23 @@ class Glides:
 
     def with_promises(self, now: LeaseTime) -> list[Limit]:
         """All that the governor works to, the first due first."""
-        governed = self._commitments.governed(now)
-        return sorted([*governed, *self.limits], key=lambda x: x.due) if self.limits else governed
+        governed, stand_ins = self._commitments.governed(now), self._catch_ups.stand_ins
+        if not (self.limits or stand_ins):
+            return governed
+        limits = [stand_ins.get(each.identity, each) for each in governed]
+        limits += (glide for glide in self.limits if glide.id not in self.behind)
+        return sorted(limits, key=lambda each: each.due)
+
+    @property
+    def behind(self) -> frozenset[str]:
+        """The events whose targets have had to give way to the minute's limit."""
+        return frozenset(each.id for each in self._catch_ups.stand_ins.values())
 
     def step(self, view: SiteSnapshot) -> None:
         now, version = view.now, self._commitments.version
         if not ramp_limit.has_minute_limit(site := view.inventory.site):
             return
+        self._catch_ups.step(view, self._commitments.governed(now))
         if now < self._stepped_at + STEP_S and version == self._version:
             return
         self._stepped_at, self._version = now, version
@@ -110,14 +122,12 @@ class Glides:
     ) -> Limit | None:
         """Levels here are aims, which lie a little under targets. None if it binds nothing yet."""
         now, lead_s = view.now, self._commitments.lead_s
-        # With so much slack no cover is shed for it, and with a whole lead caps have time to act.
-        glide = replace(limit, due=now + lead_s, end=now + 2 * lead_s, before_s=0.0, part=PART)
-        glide = replace(glide, slack_w=most_w(view, limit.scope), ordered_w=None, promised=False)
+        glide = replace(unhurried(limit, view), part=PART)
         its, end_w = levels(glide, view), self._end_w(limit, view)
         present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
         usual_w = ramp_limit.usual_move_w(view.inventory.site)
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
-        unheard = view.silent.sum() > view.inventory.silent_budget
+        unheard = view.silent.mean() > LOST_SHARE
         if last is None or unheard or present_w > last.present_w + its.band_w + usual_w:
             last = _Height(now, present_w, present_w)
         even_w = end_w + (last.level_w - end_w) * left_s / max(left_s + now - last.at, 1e-9)
@@ -125,7 +135,4 @@ class Glides:
         if aim_w > present_w + REACH_S * pace_w:
             return None
         self._heights[limit.identity] = _Height(now, min(aim_w, max(present_w, even_w)), present_w)
-        above_w = aim_w - its.aim_w
-        return replace(
-            glide, target_w=glide.target_w + above_w, baseline_w=glide.baseline_w + above_w
-        )
+        return aimed_at(glide, aim_w, view)

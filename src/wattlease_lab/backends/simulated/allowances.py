@@ -41,12 +41,15 @@ def as_limits(history: list[Line], commitments: Iterable[Commitment]) -> list[Li
     return list(map(shown, history))
 
 
-def falls_of(event: Commitment, meter: MeterTrace) -> list[AskedFall]:
-    """A drop from a grid's own baseline also asks for all that the scope drew above that."""
+def falls_of(event: Commitment, meter: MeterTrace, guessed: bool) -> list[AskedFall]:
+    """A baseline that is the grid's own, or a guess past the budget, may be under the true power.
+
+    A drop from it then also asks for the difference.
+    """
     sent, above_mw = event.sent, 0.0
-    if (given_mw := event.answer.request.baseline_mw) is not None:
+    if guessed or event.answer.request.baseline_mw is not None:
         before_w = meter.between(sent.t_s - BASELINE_S, sent.t_s).power_w(sent.part)
-        above_mw = max(float(before_w.mean()) / 1e6 - given_mw, 0.0)
+        above_mw = max(float(before_w.mean()) / 1e6 - event.answer.baseline_mw, 0.0)
     return [replace(fall, drop_mw=fall.drop_mw + above_mw) for fall in event.falls]
 
 

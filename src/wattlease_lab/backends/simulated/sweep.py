@@ -33,6 +33,8 @@ class Totals(Struct):
     """Those of them whose verdict was `unknown`."""
     first_beats: int = 0
     """Runs that passed the ramp limit only by the pulses of a gap that had just opened."""
+    steep_requests: int = 0
+    """Runs that passed a minute's limit only by what was shed for those beyond their drops."""
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
@@ -40,6 +42,7 @@ class Totals(Struct):
         self.simulated_s += outcome.simulated_s
         self.missed += sum(miss.rule == "deadline" for miss in outcome.misses)
         self.first_beats += any(miss.rule == "first beat" for miss in outcome.misses)
+        self.steep_requests += any(miss.rule == "steep request" for miss in outcome.misses)
         if outcome.standard == "budget":
             self.kept_windows += len(outcome.verdicts)
             self.unknown_windows += outcome.verdicts.count("unknown")

@@ -1,0 +1,83 @@
+"""Reaching a target late, on a site with `ramp_mw_per_min` that had lost many of its servers.
+
+While they were out of reach, the scope could not keep to its glide. To take the whole gap from the
+first servers that answer would break the minute's limit, which holds whatever fails. A target is
+not promised that far past the fault budget, so it gives way: a limit that sinks evenly stands in
+for it, until little is left to shed.
+"""
+
+from dataclasses import replace
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.limits import Limit, LimitId, lead_s
+from wattlease.control.plan.levels import levels
+from wattlease.control.plan.shedding import Shed
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.timing import LeaseTime
+
+LOST_SHARE = 0.25
+"""Of the servers. It is far over the fault budget, so a few dead ones never loosen a target."""
+
+
+def unhurried(limit: Limit, view: SiteSnapshot) -> Limit:
+    """With so much slack no cover is shed for it, and with a whole lead caps have time to act."""
+    site = view.inventory.site
+    due = view.now + lead_s(site.timing, site.ratings)
+    slack_w = view.inventory.total(view.inventory.peak_w, limit.scope)
+    return replace(
+        limit, due=due, end=max(limit.end, due), before_s=0.0, slack_w=slack_w, promised=False
+    )
+
+
+def aimed_at(limit: Limit, aim_w: float, view: SiteSnapshot) -> Limit:
+    """The same limit, moved so that the planner's aim, a little under its target, is this."""
+    above_w = aim_w - levels(limit, view).aim_w
+    target_w, baseline_w = limit.target_w + above_w, limit.baseline_w + above_w
+    return replace(limit, target_w=target_w, baseline_w=baseline_w, ordered_w=None)
+
+
+class CatchUps:
+    def __init__(self) -> None:
+        self._aims_w: dict[LimitId, tuple[LeaseTime, float]] = {}
+        self.stand_ins: dict[LimitId, Limit] = {}
+        """By limit that is not being kept: what the governor works to in its place."""
+
+    def step(self, view: SiteSnapshot, governed: list[Limit]) -> None:
+        last, now, site = self._aims_w, view.now, view.inventory.site
+        lost = bool(governed) and _many_are_lost(view)
+        behind = [x for x in governed if (lost or x.identity in last) and not _is_steep(x, view)]
+        pace_w = ramp_limit.fall_pace_w_per_s(site) / max(len({x.scope for x in behind}), 1)
+        usual_w, self._aims_w, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
+        for limit in behind:
+            its = levels(eased := unhurried(limit, view), view)
+            present_w = Shed(view).settled_w(its)
+            at, was_w = last.get(limit.identity, (now, present_w))
+            # A job that was lowered whole may leave the scope under it, which must not hurry it.
+            aim_w = min(was_w - pace_w * (now - at), present_w + ramp_limit.largest_dip_w(site))
+            # It waits for a scope that cannot follow, but gets far enough ahead to be obeyed.
+            aim_w = max(aim_w, present_w - its.band_w - usual_w)
+            if aim_w > levels(limit, view).aim_w + usual_w:
+                self._aims_w[limit.identity] = now, aim_w
+                self.stand_ins[limit.identity] = aimed_at(eased, aim_w, view)
+
+
+def _many_are_lost(view: SiteSnapshot) -> bool:
+    """A new leader may only have yet to hear from the relays of those that it knows nothing of."""
+    since = view.now - view.inventory.site.timing.lease_s
+    heard = view.envelope.standing.heard
+    lost = (
+        view.silent
+        & (heard < since)
+        & ((heard > LONG_AGO) | (view.envelope.server_table.since < since))
+    )
+    return bool(lost.sum() > max(LOST_SHARE * view.inventory.count, 1))
+
+
+def _is_steep(limit: Limit, view: SiteSnapshot) -> bool:
+    """Whether its own deadline is still to come, and may demand more than the usual pace."""
+    time_s = limit.due - limit.start + limit.notice_s
+    allowed_w = ramp_limit.fall_pace_w_per_s(view.inventory.site) * time_s
+    return view.now < limit.due and (
+        limit.revision > 0 or limit.baseline_w - limit.target_w > allowed_w
+    )

@@ -1,0 +1,60 @@
+"""Falls past the minute's limit that a steep request causes beyond its own drop.
+
+The manual names each kind. A sweep counts them as misses, and no drill is allowed any.
+
+- A steep event is over-delivered, since its target comes first. Cover comes in whole servers, and
+  on a site of a few dozen the limit may be only three of those.
+- Events in several scopes are steep only together.
+- Past the fault budget, a request is shed for at once, and then has to be refused.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from wattlease_lab.checks import minute_ramp
+from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding, MinuteRampTerms
+from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
+from wattlease_lab.record import DrillRecord, MeterTrace
+
+
+def set_apart(
+    findings: list[Finding], record: DrillRecord, terms: CheckTerms, wild: bool
+) -> list[Finding]:
+    """The same findings, but a broken minute ramp gets another rule if it has only those causes."""
+    ramp = terms.minute_ramp
+    if ramp is None or all(each.rule != "minute ramp" for each in findings):
+        return findings
+    given, events = {}, exchanges(record.history)
+    for event in events:
+        asked = ramp.amended.get(event.sent.id, [])
+        if wild and not event.accepted and not event.answer.feasible_mw:
+            asked = [minute_ramp.asked_fall(event)]
+        steep = [x for x in asked if _is_steep_among(x, event, events, ramp)]
+        given[event.sent.id] = list(_as_given(steep, event, record.meter))
+    if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
+        return findings
+    return [Finding("steep request", x.message) if x.rule == "minute ramp" else x for x in findings]
+
+
+def _is_steep_among(
+    fall: AskedFall, event: Exchange, events: list[Exchange], ramp: MinuteRampTerms
+) -> bool:
+    """With the deepest fall that each other scope has to make in the same time."""
+    deepest_mw: dict[object, float] = {}
+    for other in (each for each in events if each.sent.part != event.sent.part):
+        for its in ramp.amended.get(other.sent.id, []):
+            if its.sent_s < fall.due_s and fall.sent_s < its.due_s:
+                deepest_mw[other.sent.part] = max(its.drop_mw, deepest_mw.get(other.sent.part, 0.0))
+    together = replace(fall, drop_mw=fall.drop_mw + sum(deepest_mw.values()))
+    return minute_ramp.is_steep(together, ramp.mw_per_min)
+
+
+def _as_given(steep: list[AskedFall], event: Exchange, meter: MeterTrace) -> Iterator[AskedFall]:
+    """Each steep fall, down to the lowest that its scope came by the end of its window."""
+    for fall in steep:
+        until_s = max(event.end_s, fall.due_s) if event.accepted else fall.due_s
+        before_w = meter.between(fall.sent_s - BASELINE_S, fall.sent_s).power_w(event.sent.part)
+        during_w = meter.between(fall.sent_s, until_s).power_w(event.sent.part)
+        given_mw = float(before_w.mean() - during_w.min(initial=before_w.mean())) / 1e6
+        yield replace(fall, drop_mw=max(given_mw, fall.drop_mw * event.accepted), settled_s=until_s)
