@@ -40,7 +40,7 @@ class ArrayServers:
             rows["token"][at], rows["phase"][at] = job.token, Phase.RUNNING
         rows["server"], rows["session"], rows["version"] = np.arange(count), 1, 1
         rows["cap_w"] = [kind.peak_w for kind in kinds]
-        rows["flags"], rows["build"] = leases.LEASED | leases.RUN, THIS.build
+        rows["flags"], rows["build"] = leases.LEASED | leases.RUN * (rows["token"] > 0), THIS.build
         rows["want_w"] = self._jobs[0] * rng.normal(1, 0.005, count)
         rows["peak_w"], rows["watched_s"] = rows["want_w"] * (1 + self._jobs[1]), 600
         self._from_w, self._changed_at = rows["cap_w"].copy(), np.full(count, -1e9)
@@ -100,7 +100,7 @@ class ArrayServers:
         self.raises += int(offered.sum())
         self.expired_raises += int((offered & ~rises).sum())
         cap_w = np.where(rises, table["cap_w"], np.minimum(table["cap_w"], was["cap_w"]))
-        run = table["run"] & (rises | (was["flags"] & leases.RUN != 0))
+        run = table["run"] & (was["token"] > 0) & (rises | (was["flags"] & leases.RUN != 0))
         flags = leases.LEASED | leases.RUN * run
         changed = at[(cap_w != was["cap_w"]) | (flags != was["flags"])]
         self._from_w[changed], self._changed_at[changed] = self.rows["cap_w"][changed], now
