@@ -27,3 +27,15 @@ Where code asks about halls (holds, room for starts, slots for parking), it coun
 ## What the simulator showed
 
 The first 30 seeds of `--racks` had 6 failures, all in the new check itself: it held the site's power to a rack's mandatory order. With that mended, 60 seeds had no violation, 34 of them inside the fault budget.
+
+## A failure of the real test that was not explained
+
+Once in six runs, the page never said "Would be accepted" of a limit at 95% of the busiest rack's reading. The test did not keep what it said instead, and the cluster's logs show no election, lapse or error.
+
+| guess | what was seen |
+| --- | --- |
+| a fair refusal | In 85 simulated seeds the busiest rack's floor was 20.9 kW, or 22.9 kW where its job is never paused. The lowest limit was 24.3 kW, so it would have taken a failed cap on the second kind |
+| the button moved under the click | It stood still for 7 s, in two loads of the page |
+| starved cores | The same steps passed seven times of seven, with two or three clusters on two cores |
+
+The test now takes the rack that offers most, and a share of its baseline, not of one reading. That leaves room for a failed cap. It holds the rack's true power to the limit, and a failure prints the page's answer.
