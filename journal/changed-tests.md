@@ -65,3 +65,20 @@ A later reading found eight changes that nobody had listed. Each was put back in
 | no check of bounds or of the book on worse hardware, in 81 of 200 large runs | bounds failed on 7 of the first 26, all with slow caps or fans | both are on for smoothed sites, less what that hardware explains |
 
 The last found a wrong answer at once, in seed 101: [meters' errors were taken for a fast swing](smoothing.md#fast-swings-with-a-small-allowance). Other draws on worse hardware still have neither check.
+
+## The changes after `42306810`
+
+Again, a reader who wrote none of them read every change to existing tests, draws, oracles and checks.
+
+| change | verdict | what was done |
+| --- | --- | --- |
+| `known/test_slow_ramp.py` was replaced by a test with another workload | **Weaker.** The old workload gives the same figures as before to three digits: 43 to 51% of the limit with untimed caps, and 49 to 63% with timed ones. The gain is from early rounds, which it does not have. But 12 of its 40 cases had passed, and they went too | It is back in `test_pace.py`, with the old bound for those 12 and a floor for the rest. Untimed caps are among the README's limits |
+| The lease check counts from the lost quorum once a server's own cut has ended | Right, but **wider than its reason**: it did so however late the cut ended | Only a cut that ends within one lease of the lost quorum counts so |
+| A gang whose `save` raises must go on or fail in 600 s, where the known test asked for 2 | **Weaker, and the old bound was wrong.** Its twin, a peer that is only slow, would lose work. No test had the default | The default is tested, and the wait is among the README's limits |
+| Starting pods are sliced, and no longer only capped | Sound: one whose probes were not lent the time is still only capped. But the whole-offer test now asks a rule that never reads a pod's status, so it cannot see a node that thaws an evicted pod | The node's own slicer is tested with such a pod |
+| A lone failing job is given up after five tries | As strict. A bad server failed a sound job before too, after 25 minutes, and such a job has no checkpoint to lose | |
+| A `step` job on a read-only disk, during an upgrade, became a limit | [The argument](slow-failures.md#a-dead-or-hung-state-disk) holds, and the test requires the honest report | |
+| The page's test of a rack no longer sheds | Weaker, after one failure in six that was never reproduced. `test_rack_events.py` holds the baseline to 1.5%, and shedding to true power | Left. No real-time test sheds for a rack |
+| The oracle of running sums takes the leader's word for which servers it has given up on | Looser, with a reason. It fails if they are over 5%, and true power is judged as before | |
+| Under a minute's ramp, leases may outlast 9.25 s | That is the promise, on such sites alone. The simulator holds each server to its own grace, and drills hold it only to the longest | |
+| The rest | As strict, or stricter | |

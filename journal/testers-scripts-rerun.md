@@ -47,7 +47,7 @@ These ran at `7eaf6e9`, once each, on two cores each. Some were copies whose set
 
 | script | what happened |
 | --- | --- |
-| boots take the room that is kept for saves | Its event no longer held the save back, so the trigger was not reached. In the copy the save falls due as the event ends, and power rose by 11.9 kW against a limit of 15. The copy was not tried on the old code. |
+| boots take the room that is kept for saves | Its event no longer held the save back, so the trigger was not reached. In the copy the save falls due as the event ends, and power rose by 11.9 kW against a limit of 15. A [later copy](#the-newest-finds-after-the-leaders-rebuild) was tried on the old code too. |
 | the next stage saves the same number again; an event strands a half-launched gang | Their set-ups do not reach the trigger, as at `6dd6ba0`. Their fixes stay unconfirmed. |
 | a linked restart file cannot be checkpointed in an upgrade | It submits `--checkpoint exit` with no check, which is now refused. It was not mended. |
 | a second upgrade after going back to 0.2.0 | **It fails.** The stores come up, which was its bug, but the job then reads `saving` for over 35 s, and its program is never asked to save. It failed in two runs of two, and its control, with no override, passes. The cause has not been traced. |
@@ -80,3 +80,13 @@ Three failed.
 | a second upgrade after going back to 0.2.0 | [Traced and mended](older-releases.md#what-stayed), with a test of its own. Daemons no longer run beside 0.2.0, so the script cannot be run again. A copy that goes back to 0.4.0 passes. |
 | a lone failing job | A known issue. |
 | servers are cut off as slices begin | Against a limit of 31 kW, the steepest rises in spans of 3 s that begin 2 s apart were 53, 38, 47, 27, 23, 26 and 23. The gap is now filled, where it used to last all through the window. But the 47 came at least 4 s in, so probably after the stated 4.4 s. Its 375 servers shared those three cores, and the verdict was `unknown`, so it needs a run on cores of its own. A later run gave 78, 17, 13, 15, 14, 15 and 15, and `kept`: only the first beat passed the limit, as the guarantees state. |
+
+## The newest finds, after the leader's rebuild
+
+The script for boots that take a save's room no longer ran: its job had no check, its program looked for its server's name in its working folder's path, and no event holds a routine save back.
+The copy mends the first two, and ends its event as the next save begins. What it asserts is unchanged. One run each, against a limit of 15 kW:
+
+| code | steepest second |
+| --- | --- |
+| `6dd6ba0`, without the check | 22.1 kW, the same 1.47 times the limit that the original showed |
+| `471c87b5` | 11.3 kW, and the same in its control |

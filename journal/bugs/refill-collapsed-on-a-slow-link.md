@@ -17,3 +17,4 @@ passed the ramp limit by 1% for a second. The log has no part in the ramp, so th
 
 **Looked for again.** The plan passed in 24 runs of 24, with its faults moved by up to 0.5 s and lengthened by up to 3 s, and half of them on other seeds. So that case is still not reproduced.
 Its like case, 7200158, was built directly and is real: a cut-off server with a stuck cap slices its job beside the leader's resumes. Over eleven ramp limits from 7 to 23 kW a second, four were passed, by up to 12%.
+That case is [mended](../what-may-follow.md#a-silent-server-may-be-slicing-or-may-not), and `tests/control/ramp/test_silent_slices.py` has those four limits.
