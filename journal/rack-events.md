@@ -34,7 +34,7 @@ Once in six runs, the page never said "Would be accepted" of a limit at 95% of t
 
 | guess | what was seen |
 | --- | --- |
-| a fair refusal | In 85 simulated seeds the busiest rack's floor was 20.9 kW, or 22.9 kW where its job is never paused. The lowest limit was 24.3 kW, so it would have taken a failed cap on the second kind |
+| a fair refusal | In 83 simulated seeds the busiest rack's floor was 20.9 kW, or 22.9 kW where its job is never paused. The lowest limit was 24.3 kW, so it would have taken a failed cap on the second kind |
 | the button moved under the click | It stood still for 7 s, in two loads of the page |
 | starved cores | The same steps passed seven times of seven, with two or three clusters on two cores |
 

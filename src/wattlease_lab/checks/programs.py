@@ -26,7 +26,8 @@ class RuleResult(Struct):
 def rule_results(record: DrillRecord, preset: Preset, findings: list[Finding]) -> list[RuleResult]:
     """`findings` are the drill's own."""
     if not (measured := measure(record)):
-        return [RuleResult("the reserve is accepted", "no answer", False)]
+        why = f": {findings[0].message}" if findings else ""
+        return [RuleResult("the reserve is accepted", f"no answer{why}", False)]
     figures, fired = measured[-1], firings(record)
     if not fired:
         offer = f"refused; {figures.feasible_mw or 0:.4g} MW is feasible"

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.lab.checks.test_checks import Run
 from wattlease.model.presets import PRESETS
 from wattlease_lab.checks import judge
-from wattlease_lab.checks.findings import Expected
+from wattlease_lab.checks.findings import Expected, Finding
 from wattlease_lab.checks.programs import rule_results
 from wattlease_lab.record import (
     EventAnswer,
@@ -146,3 +146,9 @@ def test_a_rehearsal_names_each_rule_that_fails(drop, failed):
     preset = replace(PRESETS["nordic-fcr-d-static"], recovered_s=10)
     results = rule_results(Reserved().drop(*drop).record(), preset, [])
     assert [each.rule for each in results if not each.passed] == failed
+
+
+def test_a_rehearsal_that_never_reached_its_booking_says_why():
+    stopped = Finding("process", "the site never became steady")
+    [result] = rule_results(Run().record(), PRESETS["nordic-ffr-49.7"], [stopped])
+    assert stopped.message in result.measured and not result.passed
