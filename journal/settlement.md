@@ -55,3 +55,11 @@ Two reserves would each have owed both. A firing now keeps what was sold, since 
 
 - A file in winter time or UTC that says nothing, and covers no change of clocks, is taken for local time. Matching it hour by hour against the cluster's history could show the shift. Only the month's mean is compared.
 - Prices by the hour, penalties for refusals, standing limits, sums of several meters, and New York's rule for days of low load.
+
+## What an independent test found
+
+- **Three buyers were paid for 80 Wh of a 60 Wh fall.** A contract's share was its own need against that of all the others together, and a limit and a drop merge into one need. So three such shares could add up to more than one.
+  Each programme and reserve now counts alone, which sums to one under any division into contracts.
+- **A price column was read as the load.** Any heading with `Wh` beat one with `kW`, `Price (EUR/MWh)` and `Forecast (kWh)` too. A list of bad words can never be whole, so a column now beats another only if
+  every word of its heading is known to mean the load. Otherwise the command asks.
+- **-9999 was taken as a reading.** Negative readings now need `accept_exports`, and a far-off number of all nines always counts as missing.

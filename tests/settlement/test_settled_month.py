@@ -171,6 +171,15 @@ def test_overlapping_events_are_paid_for_each_watt_once(tmp_path, first, second,
     assert (2 * interval.owed_mwh, 2 * interval.paid_mwh) == approx((owed_mw, paid_mw))
 
 
+def test_three_buyers_together_pay_for_one_fall(tmp_path):
+    lowered, span = instants(NOON, "2026-10-15T11:00Z", 15), ("2026-10-01T00Z", "2026-10-16T00Z")
+    meter = meter_file(tmp_path, lambda x: 24 if x in lowered else 30, *span)
+    drops = (event(name, NOON, 30, drop_mw=3, programme=name) for name in "bc")
+    state = state_with(event("a", NOON, 30, limit_mw=27, programme="a"), *drops)
+    months = (settled(state, meter, replace(CONTRACT, programme=name)) for name in "abc")
+    assert [2 * month.runs[0].intervals[0].paid_mwh for month in months] == approx([2, 2, 2])
+
+
 @pytest.mark.parametrize("reading", [None, 0])
 @pytest.mark.parametrize("when", ["27 17:15+01:00", "27 13:00+01:00", "09 17:45+02:00"])
 def test_a_missing_reading_that_counts_is_named(tmp_path, when, reading):

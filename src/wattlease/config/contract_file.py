@@ -68,6 +68,7 @@ class MeterTerms(Struct, frozen=True):
     time_zone: str | None = None
     extra_hour: Literal["in-order", "last"] | None = None
     accept_zeros: bool = False
+    accept_exports: bool = False
 
 
 class Contract(Struct, frozen=True):

@@ -16,6 +16,8 @@ _UNIT = re.compile(
     re.IGNORECASE,
 )
 _NOT_ACTIVE = re.compile(r"[km]var?h?(?![^\W\d_])", re.IGNORECASE)
+_PER_UNIT = re.compile(r"(?:/|(?<![^\W_])(?:per|pro|par))[ _]?[km]?wh?(?![^\W\d_])", re.IGNORECASE)
+"""A price or a rate, such as `EUR/MWh`."""
 _UNIT_WORDS = {"unit", "units", "uom", "einheit", "unité", "enhet", "eenheid", "unidad"}
 _MULTIPLIER_WORDS = {"multiplier", "constant", "wandlerfaktor"}
 _READING_WORDS = {"usage", "consumption", "value", "quantity", "energy", "demand", "load", "power"}
@@ -31,6 +33,7 @@ _OTHER_WORDS = {
         "reactive",
     ),
     *("einspeisung", "max", "maximum", "peak", "min", "minimum", "contracted", "baseline"),
+    *("forecast", "planned", "scheduled", "expected", "price", "cost", "tariff"),
 }
 """A column that is headed so has the right unit, but is not the site's mean load."""
 
@@ -55,7 +58,7 @@ def reading_place(sheet: MeterSheet, taken: Iterable[int], terms: MeterTerms) ->
         for place in sorted(set(range(len(headings))).difference(taken))
         if any(is_number(cells[place]) for _, cells in sheet.rows[:SAMPLED_ROWS])
     ]
-    active = [place for place in numeric if not _NOT_ACTIVE.search(headings[place])]
+    active = [place for place in numeric if _could_be_load(headings[place])]
     with_unit = [place for place in active if units_in(headings[place])]
     # Beside an interval's energy, a power is often its peak and not its mean.
     energies = [x for x in with_unit if any(it.endswith("h") for it in units_in(headings[x]))]
@@ -63,10 +66,23 @@ def reading_place(sheet: MeterSheet, taken: Iterable[int], terms: MeterTerms) ->
     places = energies or with_unit or named or active
     if not places:
         raise MeterFileError("no column holds kW or kWh", sheet.header_line)
-    if len(places) > 1 or words_of(headings[places[0]]) & _OTHER_WORDS:
+    heading, has_rivals = headings[places[0]], len({*with_unit, *named}) > 1
+    is_doubtful = not _is_plain(heading) if has_rivals else words_of(heading) & _OTHER_WORDS
+    if len(places) > 1 or is_doubtful:
         cause = f"it is not clear which of {sheet.listed(active)} is the load that is settled"
         raise MeterFileError(cause, sheet.header_line, 'column = "HEADING"')
     return places[0]
+
+
+def _could_be_load(heading: str) -> bool:
+    """`Energy/kWh` only names its unit."""
+    names_load = _is_plain(heading) and words_of(heading) & _READING_WORDS
+    return not _NOT_ACTIVE.search(heading) and bool(names_load or not _PER_UNIT.search(heading))
+
+
+def _is_plain(heading: str) -> bool:
+    """Whether it has only a unit and words for a load. Any other word could change its meaning."""
+    return words_of(_UNIT.sub(" ", heading)) <= {*_READING_WORDS, "import", "active", "delivered"}
 
 
 def units_by_line(sheet: MeterSheet, heading: str, terms: MeterTerms) -> dict[int, str]:

@@ -1,5 +1,6 @@
 """Reads a revenue meter's files into one series."""
 
+import re
 from collections.abc import Sequence
 from datetime import datetime, tzinfo
 from pathlib import Path
@@ -26,6 +27,9 @@ from wattlease.config.meterfile.readings import (
 from wattlease.config.meterfile.sheet import MeterSheet, find_sheet
 from wattlease.config.meterfile.stamped import clock_places, stamped_series
 from wattlease.config.sitefile.document import SiteFileError, read_text
+
+FAR = 1.5
+"""A true reading of all nines is very unlikely also to be this many times the next largest."""
 
 
 class _UnderstoodFile(NamedTuple):
@@ -65,9 +69,10 @@ def _series(path: Path, sheet: MeterSheet, contract: Contract) -> MeterSeries:
     lines = {cell.text: cell.line for cell in file.series.cells}
     number = number_reader(lines, terms.decimal, sheet.delimiter)
     factor, readings = amounts.multiplier(sheet, terms), []
+    markers = _markers({number(text) or 0.0 for text in lines})
     for each in cells:
         line, amount = each.cell.line, number(each.cell.text)
-        fault = _fault(each, amount, terms)
+        fault = _fault(each, amount, terms, markers)
         mean_mw = amounts.mean_mw((amount or 0.0) * factor, file.units[line], step_s)
         readings.append(
             IntervalReading(each.start_s, None if fault else mean_mw, fault, path, line)
@@ -128,7 +133,15 @@ def _counted(
     return _UnderstoodFile(series, units, zone)
 
 
-def _fault(each: PlacedCell, amount: float | None, terms: MeterTerms) -> str:
+def _markers(values: set[float]) -> set[float]:
+    """Those that are written for a missing reading: all nines, and far from every other value."""
+    nines = {x for x in values if re.fullmatch("9{3,}", str(int(abs(x))))}
+    others = (values - nines) or values
+    least, most = min({0, *others}), max({0, *others})
+    return {x for x in nines if not FAR * least <= x <= FAR * most}
+
+
+def _fault(each: PlacedCell, amount: float | None, terms: MeterTerms, markers: set[float]) -> str:
     if each.in_doubt:
         return "the hour that comes twice is not there twice in order, so give its times offsets"
     if amount is None:
@@ -136,6 +149,11 @@ def _fault(each: PlacedCell, amount: float | None, terms: MeterTerms) -> str:
     if amount == 0 and not terms.accept_zeros:
         cause = "it is 0, which often stands for a missing reading. If the site did draw nothing"
         return str(MeterFileError(cause, setting="accept_zeros = true"))
+    if amount in markers:
+        return f"{each.cell.text[:40]!r} stands for a missing reading"
+    if amount < 0 and not terms.accept_exports:
+        cause = "it is negative, which often stands for a missing reading. If the site did export"
+        return str(MeterFileError(cause, setting="accept_exports = true"))
     return ""
 
 

@@ -57,13 +57,25 @@ def owed_energy(
     ours_mwh = all_mwh = 0.0
     for start_s, end_s in pairwise(edges_s):
         in_force = [each for each in asked if each.since_s <= start_s < each.until_s]
-        ours_mw = _drop_mw([each for each in in_force if each.is_ours], baseline_mw)
-        others_mw = _drop_mw([each for each in in_force if not each.is_ours], baseline_mw)
         owed_mwh = _drop_mw(in_force, baseline_mw) * (end_s - start_s) / 3600
         all_mwh += owed_mwh
-        # One fall can meet both a limit and another buyer's drop. They then share it.
-        ours_mwh += ours_mw and owed_mwh * ours_mw / (ours_mw + others_mw)
+        ours_mwh += owed_mwh * _our_share(in_force, baseline_mw)
     return OwedEnergy(ours_mwh, all_mwh)
+
+
+def _our_share(in_force: Sequence[Obligation], baseline_mw: float) -> float:
+    """One fall can meet both a limit and another buyer's drop. They then share it.
+
+    Each programme and each reserve counts for what it would be owed alone. So the shares add up
+    to one, however they are divided among contracts.
+    """
+    by_buyer = defaultdict[tuple[str | None, str | None], list[Obligation]](list)
+    for each in in_force:
+        event = each.event
+        by_buyer[event.reserve, None if event.reserve else event.programme].append(each)
+    claims = [(_drop_mw(asked, baseline_mw), asked[0].is_ours) for asked in by_buyer.values()]
+    ours_mw = sum(mw for mw, is_ours in claims if is_ours)
+    return ours_mw and ours_mw / sum(mw for mw, _ in claims)
 
 
 def _drop_mw(in_force: Sequence[Obligation], baseline_mw: float) -> float:
