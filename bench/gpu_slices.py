@@ -3,7 +3,7 @@
     python bench/gpu_slices.py --python /path/to/python-with-torch-and-jax [KIND ...]
 
 It only reads the GPU's power. The jobs run under the product's runner and slicers.
-It has been run only against a stand-in for the GPU, and the five programs not at all.
+docs/stops.md has the results on an H200.
 """
 
 import argparse

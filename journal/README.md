@@ -131,6 +131,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [store-deletes](store-deletes.md): the leader never tells a store to delete.
 - [store-repairs](store-repairs.md): every store shares a repair.
 - [slicers](slicers.md): two processes that each make every edge; the freezer against a CPU quota; clocks that step.
+- [slices-on-a-gpu](slices-on-a-gpu.md): five real programs on an H200; a limit that is no ceiling.
 - [job-failures](job-failures.md): whose fault a failure is.
 - [rank-marks](rank-marks.md): finding a rank without trusting the disk.
 - [exact-checkpoints](exact-checkpoints.md): wrappers, times, links, holds and shared memory.
