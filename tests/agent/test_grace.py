@@ -58,6 +58,12 @@ def test_a_shorter_grace_replaces_a_longer_one():
     assert bench.machine.cap_w == 400
 
 
+def test_an_older_leases_long_grace_is_not_added_to_a_newer_lease():
+    bench = with_grace(10)
+    bench.deliver(replace(bench.lease(tasks=[Grace(60, 0)]), lease_s=1.5))
+    assert bench.now + 59 < bench.machine.attended_until <= bench.now + 61.5
+
+
 def test_a_relay_that_has_lost_its_leader_cannot_renew_a_grace():
     bench = with_grace()
     for _ in range(65):

@@ -20,6 +20,8 @@ from wattlease.model.timing import LeaseTime
 
 LASTING = Cause.RAISE, Cause.BOOT, Cause.OTHER_SCHEDULER
 """The other rises are over in seconds. They ask for no room, and count once meters show them."""
+GUESSED = 0.5
+"""A level is a guess if this share of it is unread."""
 
 
 def steady_w(view: SiteSnapshot) -> Floats:
@@ -47,14 +49,17 @@ class MinuteWindow:
         """A rise shows in the leader's readings within this long of its beginning."""
         self._levels: deque[tuple[LeaseTime, float]] = deque()
         """About one for each second, oldest first."""
+        self._read_at = -np.inf
+        """When a level was last more than a guess."""
         self._level_w = np.inf
         """Where the site is bound for, with all that has been granted."""
         self._unordered: list[tuple[LeaseTime, float]] = []
         """Rises that no order marks, such as boots, until readings must have shown them."""
 
-    def inherit(self, levels: Iterable[tuple[LeaseTime, float]]) -> None:
-        """The servers' power in the seconds before this leader's first look, oldest first."""
-        self._levels = deque(levels)
+    def inherit(self, levels: Iterable[tuple[LeaseTime, float, float]]) -> None:
+        """The servers' power before this leader's first look, and its unread part, oldest first."""
+        for at, level_w, unread_w in levels:
+            self._record(level_w, unread_w, at)
 
     def follow(self, view: SiteSnapshot) -> None:
         # A job that has never run freely may want all that a new cap allows.
@@ -62,19 +67,27 @@ class MinuteWindow:
         unknown |= view.envelope.standing.rising & ~view.measured
         bound_w = bound_for_w(view)
         bound_w = bound_w + excess(view.cap_w - bound_w) * unknown
-        self.note(float(steady_w(view).sum(dtype=float)), float(bound_w.sum(dtype=float)), view.now)
+        now, present_w, total_w = view.now, steady_w(view), float(bound_w.sum(dtype=float))
+        # Readings show a fall late, and a mean that is put too high would make too much room.
+        level_w = min(float(present_w.sum(dtype=float)), total_w)
+        self._record(level_w, float(present_w[view.silent].sum(dtype=float)), now)
+        self._unordered = [each for each in self._unordered if now < each[0]]
+        self._level_w = total_w + sum(rise_w for _, rise_w in self._unordered)
 
-    def note(self, present_w: float, bound_w: float, now: LeaseTime) -> None:
-        """The site's level now, and what it will be once the orders under way have landed."""
+    def _record(self, present_w: float, unread_w: float, now: LeaseTime) -> None:
+        """Silent servers may have obeyed orders that we know nothing of, as their return shows."""
         levels = self._levels
         if not levels or int(now) != int(levels[-1][0]):
             levels.append((now, present_w))
-        # Readings show a fall late, and a mean that is put too high would make too much room.
-        levels[-1] = levels[-1][0], min(levels[-1][1], present_w, bound_w)
+        levels[-1] = levels[-1][0], min(levels[-1][1], present_w)
+        if unread_w < GUESSED * present_w:
+            for back in range(1, len(levels) + 1):
+                if levels[-back][0] <= self._read_at:
+                    break
+                levels[-back] = levels[-back][0], min(levels[-back][1], present_w)
+            self._read_at = now
         while levels[0][0] < now - MINUTE_S - MEAN_S:
             levels.popleft()
-        self._unordered = [each for each in self._unordered if now < each[0]]
-        self._level_w = bound_w + sum(rise_w for _, rise_w in self._unordered)
 
     @property
     def fresh_w(self) -> float:

@@ -157,7 +157,7 @@ class LoadOracle:
 
         Such a job counts once, however many of the scope's servers it has been on.
         """
-        draws_w = self._unlaunched_w(snapshot, scope)
+        draws_w = self._unlaunched_w(snapshot, scope, ranks)
         for rank in ranks:
             draws_w[rank.job].append(rank.high_w)
         counts = Counter(rank.job for rank in ranks if self._may_run(rank, snapshot))
@@ -166,13 +166,20 @@ class LoadOracle:
                 counts[number] = max(counts[number], job.spec.servers)
         return sum(sum(nlargest(count, draws_w[number])) for number, count in counts.items())
 
-    def _unlaunched_w(self, snapshot: SiteSnapshot, scope: int) -> defaultdict[int, list[float]]:
-        """By job, for each rank that was placed there and never launched: its draw elsewhere."""
+    def _unlaunched_w(
+        self, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+    ) -> defaultdict[int, list[float]]:
+        """By job, for each rank that was placed there and never launched: its draw elsewhere.
+
+        One that waits there now counts too, if it last ran there before any of `ranks`.
+        """
         inventory, draws_w = snapshot.inventory, defaultdict(list)
         inside, most_w = inventory.within(scope), inventory.peak_w - inventory.idle_w
         ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
+        lately = {(rank.job, rank.server) for rank in ranks}
         for server, job in self._placed:
-            if inside[server] and (job, server) not in self._ranks:
+            waits_again = snapshot.allocations.number[server] == job and (job, server) not in lately
+            if inside[server] and (waits_again or (job, server) not in self._ranks):
                 draws_w[job].append(ran_w.get(job, float(most_w[server])))
         return draws_w
 

@@ -2,13 +2,14 @@
 
 The manual names each kind. A sweep counts them as misses, and no drill is allowed any.
 
-- A steep event is over-delivered, since its target comes first. Cover comes in whole servers, and
-  on a site of a few dozen the limit may be only three of those.
+- An event is over-delivered, since its target comes first, and is steep at the level where it is
+  held. Cover comes in whole servers, and on a site of a few dozen the limit may be three of those.
 - Events in several scopes are steep only together.
 - Past the fault budget, a request is shed for at once, and then has to be refused.
 """
 
 from collections.abc import Iterator
+from math import inf
 
 from msgspec.structs import replace
 
@@ -30,11 +31,28 @@ def set_apart(
         asked = ramp.amended.get(event.sent.id, [])
         if wild and not event.accepted and not event.answer.feasible_mw:
             asked = [minute_ramp.asked_fall(event)]
-        steep = [x for x in asked if _is_steep_among(x, event, events, ramp)]
+        steep = [
+            x
+            for x in asked
+            if _is_steep_among(_as_held(x, event, record.meter), event, events, ramp)
+        ]
         given[event.sent.id] = list(_as_given(steep, event, record.meter))
     if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
         return findings
     return [Finding("steep request", x.message) if x.rule == "minute ramp" else x for x in findings]
+
+
+def _before_mw(fall: AskedFall, event: Exchange, meter: MeterTrace) -> float:
+    before = meter.between(fall.sent_s - BASELINE_S, fall.sent_s)
+    return float(before.power_w(event.sent.part).mean()) / 1e6
+
+
+def _as_held(fall: AskedFall, event: Exchange, meter: MeterTrace) -> AskedFall:
+    """Down to the mean of its window, if that is under its target."""
+    if not len(window := meter.between(fall.due_s, event.end_s)):
+        return fall
+    held_mw = float(window.power_w(event.sent.part).mean()) / 1e6
+    return replace(fall, drop_mw=max(fall.drop_mw, _before_mw(fall, event, meter) - held_mw))
 
 
 def _is_steep_among(
@@ -54,7 +72,6 @@ def _as_given(steep: list[AskedFall], event: Exchange, meter: MeterTrace) -> Ite
     """Each steep fall, down to the lowest that its scope came by the end of its window."""
     for fall in steep:
         until_s = max(event.end_s, fall.due_s) if event.accepted else fall.due_s
-        before_w = meter.between(fall.sent_s - BASELINE_S, fall.sent_s).power_w(event.sent.part)
         during_w = meter.between(fall.sent_s, until_s).power_w(event.sent.part)
-        given_mw = float(before_w.mean() - during_w.min(initial=before_w.mean())) / 1e6
+        given_mw = _before_mw(fall, event, meter) - float(during_w.min(initial=inf)) / 1e6
         yield replace(fall, drop_mw=max(given_mw, fall.drop_mw * event.accepted), settled_s=until_s)
