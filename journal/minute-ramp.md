@@ -17,10 +17,9 @@ about 10 MW from its usual draw. Only the last was built.
 | a fixed length for each server, spaced for its peak | 0.58 at best at the usual draw, and 0.23 in a 6 MW event | under the half that is owed |
 | fixed lengths, spaced for the usual draw | up to 1.7 times the planned pace if jobs grow | over the limit |
 | one long lease for all, with every cap sliding down | right only if agents know the site's sum | a 10 s outage slows the most valuable jobs too, and a guard would have to slide as well |
-| **the leader queues the units by their present draws** | 0.7, planned; 0.75 measured at 750 servers | needs a new table when draws move |
+| **the leader queues the units by their present draws** | 0.7, as planned and as measured at 750 simulated servers | needs a new table when draws move |
 
-0.7 is the geometric middle of 0.5 and 1. The measured pace is a little higher, probably because a
-server whose cap is stuck pauses its job, which falls further than a cap.
+0.7 is the geometric middle of 0.5 and 1.
 
 The queue goes by weight, so a short outage costs little: `gentle` loses 1.7% over its whole run, with
 its 45 s outage and two events.
@@ -68,10 +67,35 @@ which is only just gentle falls at up to 0.84 of the limit, and not 0.7.
   servers ended 4 kW lower than their glides had aimed, at 1.2 of the limit. A glide now plans its end.
 - **Cover for cut-off servers.** With long leases no lapse helps by a 10 s deadline, so the first plan shed
   cover for the worst 5%, and paused jobs for it. At 750 servers the typical event delivered 120%. Now a
-  lost order is made up for when it is known, as long as 8.5 s are left.
+  lost order is made up for when it is known, as long as 8.5 s are left. It then delivered 105.5% at
+  12,000 servers. The old way was not run at that size, so the two figures are no clean comparison.
 - **The relays' timer** capped every server, which after a glide of 6 MW is a step of 4. Stairs that were
   made from the same curve kept its whole cover, and broke the limit by 1.28 for a hall. They now count
   from the orders given.
 
 Parking was left out. It would need slots as long as the fall, and a pace for departures that end
-when their checkpoints do. On the reference site it only begins to matter past a 25 MW drop.
+when their checkpoints do. On the reference site it only begins to matter past the 18 MW that caps and slices give.
+
+## When the limit and a target conflict
+
+With every agent cut off through a glide, the site came back inside the window. The leader paused each
+server as it answered: 78 kW fell to 41 in a second, for a target of 69. No target is promised that far past
+the budget, so now a sinking limit stands in for it. The first version never let that limit lie above the
+scope. Each job that was paused whole then pulled it down, and 24 kW went in 1.2 s.
+
+Three conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`.
+
+| conflict | example | why it stays |
+| --- | --- | --- |
+| An event is over-delivered. | 21 servers with slow caps gave 216% of a drop. With no limit they give 182%. | Cover comes in whole servers. To shed less would risk the target. |
+| Events are steep only together. | Three halls each had just enough time. | To refuse the third, while a steeper one would be accepted, helps nobody. |
+| A request is shed for and then refused. | The leader died, and the deadline passed. | An urgent event has to be shed before it is promised. |
+
+## Results
+
+`gentle` on real processes, with 12,000 servers on one machine:
+
+| seed | minute ramp | `slow`: delivery, work lost | `typical`: time to target, delivery |
+| --- | --- | --- | --- |
+| 570446 | 4.42 MW | 101.6%, 3.96% | 1.59 s, 105.5% |
+| 809560 | 4.43 MW | 101.6%, 3.98% | 1.70 s, 105.7% |
