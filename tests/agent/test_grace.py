@@ -12,13 +12,13 @@ from wattlease.model.timing import Ratings, Timing
 
 
 class PaperNote:
-    cap_w = 0.0
+    noted = 0.0, 0.0
 
-    def note_cap(self, cap_w):
-        self.cap_w = cap_w
+    def note_cap(self, cap_w, taper_s):
+        self.noted = cap_w, taper_s
 
-    def noted_cap_w(self):
-        return self.cap_w
+    def noted_cap(self):
+        return self.noted
 
 
 def with_grace(extra_s=60.0, taper_s=0.0, cap_w=1000, note=None):
@@ -72,10 +72,13 @@ def test_a_relay_that_has_lost_its_leader_cannot_renew_a_grace():
     assert bench.machine.cap_w == 400
 
 
-def test_a_large_gangs_server_comes_down_evenly_in_its_turn():
-    bench, caps_w = with_grace(60, 40), []
+@pytest.mark.parametrize("restart_s", [None, 0, 20])
+def test_a_large_gangs_server_comes_down_evenly_in_its_turn(restart_s):
+    bench, caps_w = with_grace(60, 40, note=(note := PaperNote())), []
     bench.wait(22)
-    for _ in range(44):
+    for second in range(44):
+        if second == restart_s:
+            bench = Bench(bench.machine, seed=2, now=bench.now, note=note, first_s=0)
         caps_w.append(bench.machine.read_w())
         bench.wait(1)
     assert (caps_w[0], caps_w[-1]) == (900, 400)
@@ -112,15 +115,15 @@ def test_the_guard_waits_for_the_end_of_a_dead_agents_grace():
 def test_the_guards_file_keeps_the_cap_for_the_next_agent(tmp_path):
     first = FileWatchdog(tmp_path / "watchdog")
     first.write(50.0)
-    first.note_cap(700.0)
+    first.note_cap(700.0, 5.0)
     first.write(60.0)
     second = FileWatchdog(tmp_path / "watchdog")
-    assert (second.read(), second.noted_cap_w()) == (60.0, 700.0)
+    assert (second.read(), *second.noted_cap()) == (60.0, 700.0, 5.0)
 
 
 def test_an_agent_that_knows_of_no_note_voids_it(tmp_path):
     older, newer = (FileWatchdog(tmp_path / "watchdog") for _ in range(2))
     newer.write(50.0)
-    newer.note_cap(700.0)
+    newer.note_cap(700.0, 5.0)
     older.write(60.0)
-    assert FileWatchdog(tmp_path / "watchdog").noted_cap_w() == 0
+    assert FileWatchdog(tmp_path / "watchdog").noted_cap() == (0, 0)

@@ -122,7 +122,7 @@ def test_every_kind_of_pause_is_ended_and_the_job_kept(yard, mode):  # noqa: F81
 def test_a_whole_site_released_at_once_keeps_to_its_ramp(servers, ramp_mw_per_s):
     rng = np.random.default_rng(servers)
     peak_w = rng.choice([1000.0, 6500.0], servers)
-    site = SimpleNamespace(ramp_mw_per_s=ramp_mw_per_s)
+    site = SimpleNamespace(ramp_mw_per_s=ramp_mw_per_s, ramp_mw_per_min=None)
     spread_s = release_spread_s(SimpleNamespace(site=site, peak_w=peak_w, idle_w=peak_w / 6))
     draws = (rng.uniform(0, spread_s, servers).astype(int) for _ in range(100))
     worst_w = [np.bincount(seconds, peak_w * 5 / 6).max() for seconds in draws]

@@ -7,9 +7,9 @@ from pathlib import Path
 
 _RECORD = struct.Struct("<B36sdd")
 _VERSION = 1
-_NOTE = struct.Struct("<dd")
-"""After the record: a cap, and the record's time again. An agent of an earlier release writes only
-the record, and so voids the note."""
+_NOTE = struct.Struct("<ddd")
+"""After the record: a cap, its taper, and the record's time again. An agent of an earlier release
+writes only the record, and so voids the note."""
 
 
 class FileWatchdog:
@@ -23,22 +23,23 @@ class FileWatchdog:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()[:36]
         self._fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-        self._cap_w = self.noted_cap_w()
+        self._noted = self.noted_cap()
 
     def write(self, attended_until: float) -> None:
         record = _RECORD.pack(_VERSION, self._boot_id, *[attended_until] * 2)
-        note = _NOTE.pack(self._cap_w, attended_until) if self._cap_w else b""
+        note = _NOTE.pack(*self._noted, attended_until) if self._noted[0] else b""
         os.pwrite(self._fd, record + note, 0)
 
-    def note_cap(self, cap_w: float) -> None:
-        self._cap_w = cap_w
-        os.pwrite(self._fd, _NOTE.pack(cap_w, self.read()), _RECORD.size)
+    def note_cap(self, cap_w: float, taper_s: float) -> None:
+        self._noted = cap_w, taper_s
+        os.pwrite(self._fd, _NOTE.pack(cap_w, taper_s, self.read()), _RECORD.size)
 
-    def noted_cap_w(self) -> float:
+    def noted_cap(self) -> tuple[float, float]:
         if len(note := os.pread(self._fd, _NOTE.size, _RECORD.size)) < _NOTE.size:
-            return 0.0
-        cap_w, attended_until = _NOTE.unpack(note)
-        return float(cap_w) if 0 < attended_until == self.read() and 0 < cap_w < math.inf else 0.0
+            return 0.0, 0.0
+        cap_w, taper_s, attended_until = _NOTE.unpack(note)
+        whole = 0 < attended_until == self.read() and 0 < cap_w < math.inf
+        return (cap_w, taper_s) if whole else (0.0, 0.0)
 
     def read(self) -> float:
         # A read can overlap a write. The time is there twice, to show that, and then the next

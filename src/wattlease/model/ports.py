@@ -199,10 +199,11 @@ class Shipper(Protocol):
 class CapNote(Protocol):
     """The cap that an agent leaves for the next, which may keep it until the watchdog's time."""
 
-    def note_cap(self, cap_w: float) -> None: ...
+    def note_cap(self, cap_w: float, taper_s: float) -> None:
+        """With the `taper_s` of the lease's grace."""
 
-    def noted_cap_w(self) -> float:
-        """0 if there is none."""
+    def noted_cap(self) -> tuple[float, float]:
+        """The same two. The cap is 0 if there is no note."""
 
 
 class Watchdog(Protocol):

@@ -92,7 +92,7 @@ class PastMoment:
         replay.go_to(moment_s + AHEAD_S)
         agenda, self._allocations = reports.agenda(), replay.allocations
         view, age_s = agenda.floor_cache.snapshot, moment_s - replay.started_s
-        inventory, self._pace_w_per_s = view.inventory, agenda.floor_cache.rates.ramp_w_per_s
+        inventory, self._pace_w_per_s = view.inventory, agenda.floor_cache.climb_w_per_s
         busy_w = view.staying_w - inventory.idle_w
         ramp_s = float(busy_w[age_s < QUEUE_S].sum(dtype=float)) / self._pace_w_per_s
         measured = age_s > MEASURED_S + MEASURING_RAMPS * ramp_s

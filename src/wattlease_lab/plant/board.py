@@ -53,8 +53,8 @@ SHIFT = 16
 UNSLICED = 17
 """The share of the job's draw that belongs to tenants that no pause stops."""
 FORMER_SHIFT, SHIFTED_AT = 18, 19
-NOTED_CAP = 20
-REALS = 21
+NOTED_CAP, NOTED_TAPER = 20, 21
+REALS = 22
 
 UP, OFF, BOOTING = range(3)
 

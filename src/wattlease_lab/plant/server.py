@@ -160,11 +160,13 @@ class PlantServer:
     def read(self) -> float:
         return self._board.reals[at.WATCHDOG][self._column]
 
-    def note_cap(self, cap_w: float) -> None:
+    def note_cap(self, cap_w: float, taper_s: float) -> None:
         self._board.reals[at.NOTED_CAP][self._column] = cap_w
+        self._board.reals[at.NOTED_TAPER][self._column] = taper_s
 
-    def noted_cap_w(self) -> float:
-        return self._board.reals[at.NOTED_CAP][self._column]
+    def noted_cap(self) -> tuple[float, float]:
+        reals = self._board.reals
+        return reals[at.NOTED_CAP][self._column], reals[at.NOTED_TAPER][self._column]
 
     def scan(self) -> Rank | None:
         occupant = self._occupant()

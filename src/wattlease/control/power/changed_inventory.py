@@ -34,7 +34,7 @@ def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) 
     seen, rates = present.floor_cache.snapshot, present.floor_cache.rates
     site = allocations.inventory.site
     snapshot, old = _snapshot(allocations, seen, clock), seen.inventory.site
-    quicker = ramp_limit.top_pace_w_per_s(site) / ramp_limit.top_pace_w_per_s(old)
+    quicker = ramp_limit.largest_step_w(site) / ramp_limit.largest_step_w(old)
     rates = rates._replace(
         storage_gb_per_s=rates.storage_gb_per_s * site.storage_gb_per_s / old.storage_gb_per_s,
         ramp_w_per_s=rates.ramp_w_per_s * quicker,

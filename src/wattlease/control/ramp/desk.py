@@ -159,12 +159,11 @@ class RampDesk:
 
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        pace_w = self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
-        return min(pace_w, ramp_limit.sure_minute_pace_w_per_s(snapshot.inventory.site))
+        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
         """The room in a second on which that pace rests."""
-        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w)) / SUSTAINED
+        return self.sure_w_per_s(snapshot) / SUSTAINED
 
     def _renew_standing_claims(
         self, snapshot: SiteSnapshot, run: Mask
