@@ -196,7 +196,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [simulator](simulator.md): planted bugs, to show that the simulator can catch things.
 - [simulator-bugs](simulator-bugs.md): what its first draw found. That draw is **superseded** by [wider-draw](wider-draw.md).
 - [wider-draw](wider-draw.md): a draw that finds events accepted and then missed.
-- [long-steps](long-steps.md): why rounds stay on the leader's loop, and what really cost a very large site its leader.
+- [long-steps](long-steps.md): what really cost a very large site its leader, and why planning stays in its process.
+- [rounds-in-pieces](rounds-in-pieces.md): five reasons why requests waited at 150,000 servers, and a round that can be interrupted.
 - [long-run-faults](long-run-faults.md): what short runs do not show. Two of its open cases are **superseded** by [one-schedule](one-schedule.md) and [slow-disk-elections](slow-disk-elections.md).
 - [independent-check](independent-check.md): checkers that share nothing with the project's own.
 - [tighter-checks](tighter-checks.md): what the simulator's checks excused, and what they found once they did not.

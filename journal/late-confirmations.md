@@ -69,12 +69,22 @@ so the leader could have known that it was offering more than it could confirm.
 | Leave out the servers that give the most, as cover for cut-off ones does | Safe whatever the shot chooses, but a few thousand GPU servers are most of the offer |
 | **Leave out those that give the least, and have the first shot spare the same ones** | Chosen. With arrays at 7,200 servers, 38% of the servers still give 70% of the offer |
 
-The pace is that of the probe that reserves already had, so there is one measurement and one log entry. It is now also made for offers, on sites of 2,000 servers or more. An offer counts on half of it.
+The pace is that of the probe that reserves already had, so there is one measurement and one log entry. It is now also made for offers, on sites of 2,000 servers or more. An offer counts on 40% of it.
 
 Three things were wrong with the first version, and traces of real runs showed them:
 
 - **A round in the middle of the wait undid it.** At 0.75 s, with 1,377 answers missing, a round's plan gave new orders, and 2,464 were missing again. No round now begins in an answer's first second.
 - **Probes ran while thousands of raises were going out.** They measured the raises, and slowed them. One run at 7,200 servers never recovered, though the machine was then also far busier. A probe now waits until nothing is being raised.
 - **Three probes in a row** kept slow relays from renewals for seconds, in the simulator, and the baseline became too unsure for any offer. They are now 1.5 s apart.
+
+| one-second offers refused, at 7,200 servers | before | after | offer, MW |
+| --- | --- | --- | --- |
+| two cores of a busy machine, one run each; counting on half of the pace | 8 of 16 | 0 of 16 | 10.6, then 4.4 to 5.6 |
+| three cores, with 500 reads a second that begin after the probe; half of the pace | 25 of 72 | 10 of 72 | about 10, then 9.5 |
+| the same, with 40% of the pace, and with an event's own slow answers replacing the probe's figure | 28 of 72 | 4 of 72 | about 10, then 1.3 to 6.9 |
+| three cores with 5 reads a second, and that last rule | 1 of 96 | 0 of 96 | about 10, then 6.8 to 9.3 |
+
+The last three rows ran old and new in turn, on a machine with no other user. The two changes in the third went in together. In the last, a third run of each was stopped at a time limit, and its output was lost.
+That row shows the price: a site that would nearly always have made it offers up to a third less. On 8 cores, 12,000 servers had the same median offer as before, and the least of 21 was a fifth smaller.
 
 No measurement can foresee CPU that is taken away after it. One trace has no answer at all in its first 0.75 s, where the same site had needed 0.2 to 0.5 s in all. That is a stall of every relay, which the guarantees exclude.

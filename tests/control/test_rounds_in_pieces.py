@@ -123,3 +123,12 @@ def test_a_stream_of_bookings_leaves_the_rounds_their_turns(live):
         live.event(f"far-{number}", 600, notice_s=DAY_S + 3600 * number, drop_mw=0.01)
         live.wait(0.02)
     assert live.leader.history.last_s > sampled_s + 1
+
+
+def test_slow_turns_of_the_loop_do_not_keep_digests_waiting_for_every_piece():
+    work, heard_at = LongWork(), []
+    work.begin(iter([None] * 10), given_up=None)
+    work.afterwards(heard_at.append, 0.0)
+    for turn in range(12):
+        work.go_on(0.3 * turn)
+    assert heard_at[0] < 1

@@ -60,9 +60,9 @@ from wattlease.transport.links import Peer
 MEMBERS_S = 0.25
 ADOPT_S = 0.1
 CHECK_S = 1.0
-LEAST_TURN_S, MOST_TURN_S = 0.002, 0.02
+LEAST_TURN_S, MOST_TURN_S = 0.002, 0.1
 """Pieces of long work follow each other for as long as the loop last spent on its sockets, within
-these bounds. So a flood of clients at most doubles the time that a round takes."""
+these bounds. So a busy loop about doubles the time that a round takes."""
 SLOW_STEP_S = 0.1
 """A step that takes longer is logged, since every request waits for it."""
 VERY_SLOW_STEP_S = 0.4

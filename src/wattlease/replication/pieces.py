@@ -9,10 +9,13 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from typing import TypeVar
 
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import NEVER, LeaseTime
 
 MOST_CUT, OF_LAST = 2, 5
 """At most this many of the last so many are cut short, so that a flood of events stops nothing."""
+LONGEST_HELD_S = 0.5
+"""Work that has taken this long goes on to its end in one step. Relays get no grant while their
+digests are held, and on a busy loop the turns between the pieces could add up to seconds."""
 
 Result = TypeVar("Result")
 Pieces = Generator[None, None, Result]
@@ -34,6 +37,7 @@ class LongWork:
         self._given_up: Callable[[], None] | None = None
         self._held: deque[Callable[[LeaseTime], None]] = deque()
         self._were_cut: deque[bool] = deque(maxlen=OF_LAST)
+        self._hurry_at = NEVER
 
     @property
     def under_way(self) -> bool:
@@ -48,7 +52,7 @@ class LongWork:
         """It may be cut short only if there is a `given_up`, which is then called."""
         if self._rest is not None:
             raise RuntimeError("other work is under way")
-        self._rest, self._given_up = pieces, given_up
+        self._rest, self._given_up, self._hurry_at = pieces, given_up, NEVER
 
     def afterwards(self, take: Callable[[LeaseTime], None], now: LeaseTime) -> None:
         """Give the leader some news: now if it is free, and otherwise in its turn."""
@@ -62,7 +66,11 @@ class LongWork:
             # All at once. On a busy loop, news could otherwise come faster than it was taken.
             while self._held:
                 self._held.popleft()(now)
-        elif next(self._rest, self) is self:
+            return
+        self._hurry_at = min(self._hurry_at, now + LONGEST_HELD_S)
+        if now >= self._hurry_at:
+            deque(self._rest, maxlen=0)
+        if next(self._rest, self) is self:
             self._end(was_cut=False)
 
     def cut_short(self) -> None:
