@@ -57,6 +57,12 @@ each period then seemed to show a lower trough. One cap sank 14% under the true 
 In the same run a lone scout was read once a second under a period of 0.52 s, and so saw only the heavy phase for 5 s. The whole job followed it above the trough, and passed the ramp limit by 9%.
 Fewer than four scouts are now watched for up to four times as long. A period that divides a second almost exactly can still hide from one scout.
 
+## Scouts that stopped half way up an edge
+
+Scouts need not watch a slow swing for its whole period: an old lowest reading and a wide range are enough. But when they began in the trough, the range first became wide in the middle of the rise, and they stopped there.
+With `simulate --large --seed 44020094`, a job that declared no swing was given a step of 552 W a server, where its true one was 1,390 W. That needed no cap, and its next two rises passed the ramp limit by up to 31%.
+Scouts now watch for 1.5 s more, which is the time that one rise takes to show in every reading.
+
 ## Starting 150,000 servers
 
 In the simulator, at a twentieth of its size and with its stops marked as measured, `gigawatt` lost 29.2% in its first event on one seed. After the changes below another seed lost 26.0%, and 5.1% to smoothing, and delivered 103.9%.

@@ -34,6 +34,15 @@ def test_scouts_find_the_trough_and_the_step_within_a_period():
     assert watch.swing.found and watch.swing.step_w == pytest.approx(2600, abs=NOISE_W)
 
 
+def test_scouts_see_a_slow_swing_to_the_top_of_its_first_rise():
+    swing = JobSwing(52.0, 4650.0, None, 0.0)
+    swing.began_capped = True
+    for tick in range(150):
+        draw_w = min(max(5850.0 + 280 * (tick - 115), 5850.0), 7250.0)
+        swing.note(GangReading(draw_w, draw_w, PEAK_W, NOISE_W, PEAK_W), ALLOWED_W, tick / 5)
+    assert swing.found and swing.step_w == pytest.approx(1400, abs=NOISE_W)
+
+
 def test_a_trough_that_falls_is_followed_before_the_next_rise():
     assert Watch(7400).run(PERIOD_S * 1.1, low_w=6500) == pytest.approx(6500, abs=NOISE_W)
 

@@ -68,11 +68,13 @@ class SwingStretch:
     top_w: float
     low_at: LeaseTime
     last_at: LeaseTime
+    narrow_at: LeaseTime
+    """The last time at which its range was within what the job may swing by."""
     rise_w: float = 0.0
 
     @classmethod
     def begun(cls, reading: GangReading, now: LeaseTime) -> "SwingStretch":
-        return cls(reading.cap_w, now, reading.low_w, reading.top_w, now, now)
+        return cls(reading.cap_w, now, reading.low_w, reading.top_w, now, now, now)
 
     def add(self, reading: GangReading, now: LeaseTime) -> None:
         if reading.low_w < self.low_w - reading.noise_w:
@@ -116,7 +118,10 @@ class JobSwing:
         # A draw that only sinks towards a new cap, as it does while fans slow down, is no swing.
         if too_wide and stretch.low_w < stretch.cap_w - allowed_w:
             self.trough_w = min(self.trough_w, stretch.trough_w(reading.outlier_w))
-        stood = too_wide and now > stretch.low_at + STOOD_S
+        if not too_wide:
+            stretch.narrow_at = now
+        # Half way up an edge, the readings show only a part of the step.
+        stood = now > max(stretch.low_at + STOOD_S, stretch.narrow_at + EDGE_S)
         if now >= stretch.since + self._period_s * reading.patience or (self.scouting and stood):
             self._conclude(stretch, reading, allowed_w, now)
             self._stretch = SwingStretch.begun(reading, now)
