@@ -31,10 +31,12 @@ class Capper:
         "_mended_at_w",
         "_move_by",
         "_power",
+        "_reached",
         "_reading_w",
         "_reassert_at",
         "_relapsed",
         "_tolerance",
+        "_top_w",
         "_unanswered",
         "_unconfirmed",
         "accept_by",
@@ -62,6 +64,8 @@ class Capper:
         self._relapsed = False
         """It failed again after that. A job's trough can lie at the cap, and so look like it."""
         self._reading_w = 0.0
+        self._top_w = 0.0
+        """The highest reading since the cap was set."""
         self._move_by = inf
         """A meter that still gives `_reading_w` at this time is frozen."""
         self._least_first_w = 0.0
@@ -85,6 +89,7 @@ class Capper:
     def rate(self, ratings: Ratings) -> None:
         self._check_s = ratings.cap_check_s
         self._tolerance = ratings.meter_bias + 3.5 * ratings.meter_noise + 0.001
+        self._reached = 0.999 - ratings.meter_bias - ratings.meter_noise
 
     @property
     def stuck(self) -> bool:
@@ -100,9 +105,12 @@ class Capper:
     def set(self, cap_w: float, now: LeaseTime) -> None:
         rising = 0 < self.cap_w < cap_w
         pinned = abs(self.draw_w - self.cap_w) < self._tolerance * self.cap_w
+        # The leader stops a raise just above what a job wants. A job that never got to that cap
+        # is not held down by it, so a steady or coarse meter is right to stay where it is.
+        pinned &= self._top_w >= self._reached * self.cap_w
         if pinned and cap_w > SURE_RAISE * self.cap_w:
             self.expect_a_move(now)
-        self.cap_w, self._mended_at_w = cap_w, 0.0
+        self.cap_w, self._mended_at_w, self._top_w = cap_w, 0.0, self._reading_w
         self.unproven = True
         self._command()
         if rising:
@@ -167,6 +175,8 @@ class Capper:
         self._unanswered = False
         if reading_w != self._reading_w:
             self._reading_w, self._move_by = reading_w, inf
+            if reading_w > self._top_w:
+                self._top_w = reading_w
             if reading_w < self._least_first_w:
                 self.expect_a_move(now)
             self._least_first_w = 0.0
