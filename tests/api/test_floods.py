@@ -29,6 +29,7 @@ def floods(site):
         lambda name: api.PreviewEvent(api.EventRequest(name, 600, 60, drop_mw=0.001)),
         lambda name: api.ReportOccupancy(occupied),
         lambda name: api.GetOffer(),
+        lambda name: api.GetOutlook("fleet", "site"),
         lambda name: api.DrainNode(site.servers[-1].name, drain=False),
         lambda name: api.ListJobs(limit=api.MAX_PAGE),
     )
@@ -36,7 +37,7 @@ def floods(site):
 
 def make_slow(controller):
     """A read takes its time in making its answer, and a change in making its entry."""
-    marks = (b'{"items"', b'"jobs_capped"', b'"firm"', b'"holds"')
+    marks = (b'{"items"', b'"jobs_capped"', b'"firm"', b'"holds"', b'"floors"')
     controller.cost_s = lambda answer: COST_S * any(mark in answer for mark in marks)
     controller.on_entry = lambda _: controller.core.leader and controller.compute(COST_S)
 
@@ -57,7 +58,8 @@ def test_there_is_no_election_and_a_one_second_event_is_kept(seed):
             if world.t_s < FLOOD_S:
                 world.after(0.001, ask, controller, make)
 
-        controller.call(controller.life, controller.request, request, again)
+        caller = [api.Caller("fleet", "fleet")] if isinstance(request, api.GetOutlook) else []
+        controller.call(controller.life, controller.request, request, again, *caller)
 
     def begin():
         if not world.zero:
