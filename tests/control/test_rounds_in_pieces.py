@@ -3,6 +3,7 @@
 import pytest
 
 from tests.control.live import DAY_S, LiveSite
+from wattlease.control.leader import RELAYS_LOST_S
 from wattlease.model import api
 from wattlease.replication.pieces import MOST_CUT, OF_LAST, LongWork
 from wattlease_lab.backends.simulated.parts import Parts
@@ -54,6 +55,16 @@ def test_an_urgent_event_waits_only_for_the_piece_that_is_under_way(live):
     core.piece_s = Large.piece_s
     live.wait(0.5)
     live.assert_kept(live.ask(api.GetEvent("e")))
+
+
+def test_a_leader_does_not_resign_for_want_of_the_digests_that_wait_for_its_round(live):
+    term = live.leader.term
+    core = begin_slow_round(live)
+    core.piece_s = 0.25, 0.25
+    live.wait(RELAYS_LOST_S)
+    assert core.long_work.under_way
+    live.wait(6)
+    assert live.leader.term == term
 
 
 def test_a_round_sees_neither_an_entry_nor_a_report_until_it_ends(live):
