@@ -89,7 +89,7 @@ class ShareDesk:
         """The fleet hears only at its next poll that the site has been withdrawn."""
         if self._state.fleet.names is None:
             return self._outlooks.nothing(WITHDRAWN)
-        return self._outlooks.quote(replace(window, hall=None), now)
+        return self._outlooks.quote(replace(window, hall=None, rack=None), now)
 
     def _seconds(self, request: api.GetShareSeconds) -> ShareSeconds:
         if not request.era or request.era != self._eras.present(self._state.fleet):
