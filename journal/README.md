@@ -210,6 +210,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [earlier-figures](earlier-figures.md): the drills and benchmarks of releases 0.1.0 to 0.3.0, with their misses.
 - [relay-and-pack-cost](relay-and-pack-cost.md): what each change to relays and packs gave, and why the relay's loop is not in C.
 - [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
+- [relay-roofline](relay-roofline.md): where a relay's 31 µs a server go, and why only larger relays would reach 20.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
