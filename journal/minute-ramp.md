@@ -52,6 +52,9 @@ Two wrong guesses were found by the simulator.
 - "A reading tells a sliced server's level." On 29 servers with slow meters, a low reading let a gang
   resume early: 1.04 of the limit. Sliced servers now count at their modelled means.
 
+Measuring jobs' stops dips the load too. Each try was held to a third of the limit, but tries that followed
+each other added up to 1.07 of what 15 s allow. They now count what has lately fallen.
+
 A gang of 20 that was the whole site came back in one stride, 2.9 times the limit, until strides were
 held to a tenth of it.
 

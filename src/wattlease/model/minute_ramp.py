@@ -9,6 +9,7 @@ from math import ceil
 
 MINUTE_S = 60.0
 MEAN_S = 10.0
+SUDDEN_S = 15.0
 FALL_SHARE = 0.7
 """Of the limit: the pace of planned falls. A site with no leader owes at least half of the limit,
 so this leaves as much room for a wrong estimate of a job's draw one way as the other."""

@@ -14,7 +14,14 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, between, excess, fitting, select
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.minute_ramp import LARGEST_STEP, MEAN_S, MINUTE_S, RISE_SHARE, USUAL_STEP
+from wattlease.model.minute_ramp import (
+    LARGEST_STEP,
+    MEAN_S,
+    MINUTE_S,
+    RISE_SHARE,
+    SUDDEN_S,
+    USUAL_STEP,
+)
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 
@@ -97,6 +104,13 @@ class MinuteWindow:
         if not recent_w or self._level_w == np.inf:
             return 0.0
         return float(np.clip(self._level_w - np.mean(recent_w), 0, LARGEST_STEP * self._limit_w))
+
+    def dip_w(self, now: LeaseTime) -> float:
+        """How far the site may be lowered now to measure jobs, on top of what has lately fallen."""
+        lately_w = (level_w for at, level_w in self._levels if at > now - SUDDEN_S - MEAN_S)
+        fallen_w = max(lately_w, default=0.0) - self._level_w
+        left_w = RISE_SHARE * self._limit_w / 2 - fallen_w
+        return float(np.clip(left_w, 0, LARGEST_STEP * self._limit_w))
 
     def fitting(self, claims: RiseClaims, now: LeaseTime) -> int:
         """How many of these fit, from the front. A promise, or a gap in the slices, cannot wait."""
