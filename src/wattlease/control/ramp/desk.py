@@ -40,6 +40,8 @@ SLIVER = 0.2
 """Of the book's room. What is left unused for a round or two is still there for the next."""
 BACKLOG_S = 3.0
 """Early rounds win about a tenth, which is not worth their cost on a rise shorter than this."""
+SOON_S = 6.0
+"""A resume may wait for a probe whose pause takes this long at most."""
 
 
 class GrantedRises(NamedTuple):
@@ -243,8 +245,7 @@ class RampDesk:
                 # A save that began now would still have its room when the moment came.
                 book.note_wait(Cause.RAISE, priority, now, for_overdue=True)
             return raises[:0]
-        # A probe's slices end soon, and then there is more room.
-        alone = alone and not (wanted.measuring.any() and ripple.shapes_w.any())
+        alone = alone and not (_probe_ends_soon(wanted, snapshot) and ripple.shapes_w.any())
         alone = alone and (priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot))
         claims = as_claims(releases, snapshot, priority, swings, ripple)
         raises = raises[: book.grant(claims, now, alone)]
@@ -256,6 +257,13 @@ class RampDesk:
             )
             self._headroom.spend_on_raises(raises, snapshot)
         return raises
+
+
+def _probe_ends_soon(wanted: WantedRises, snapshot: SiteSnapshot) -> bool:
+    """There is more room once its slices have ended. But a pause that waits for the end of a long
+    step has no slices, and must not keep the jobs of finished probes stopped for minutes."""
+    at = np.flatnonzero(wanted.measuring)
+    return bool((snapshot.draws.sliced[at] | (snapshot.allocations.pause_s[at] <= SOON_S)).any())
 
 
 def _fits_beside_writes(raises: Raises, snapshot: SiteSnapshot) -> bool:
