@@ -65,6 +65,10 @@ Six random runs had a drop that counted from too much. A dump of every server's 
 For the first I weighed three other rules, and built none of them. To admit no new stray load to the table early in a term works only while the log has rows, and leaves the bounds counting
 those servers at their caps. To keep the times in each replica's memory fails after a restart. A flag in the agent's report is the most direct, but changes every reading's format.
 
+**Two that lasted a second.** In 3022608 stray load ended on a silent server. When that was heard again, the view had it idle, but the table is read only every 0.9 s. Answers in a hold now leave out what the view shows to have ended.
+In 92100443 a rank that the ledger had given up ended just before a change of leader. The successor saw only a hot meter, and counted it as stray load. To ignore new strays early in a term would be as wrong for one that
+began during an outage, and no reading tells the two apart. So the oracle changed: for the 6 s in which any ended rank may still count, such a rank counts beside its job's new place.
+
 **A phantom fall.** In fleet seed 70127 the hardware ignored a raise three times, and took it 30 s later. Meanwhile the job read as free at its old cap, and its figure slid down to that.
 For 45 s after a raise or a change of leader, a reading that has not moved from where a cap held it is now only a lower bound. I first compared it with the cap before the last, which a raise in two steps and a new leader both defeat. To distrust every low reading for that long would have hidden real falls under caps that keep moving.
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.load.readings import NOISE, after_readings
+from wattlease.control.load.readings import NOISE, after_readings, without_ended_strays
 from wattlease.control.load.rows import ROWS_AN_ENTRY, Keyed, named, restored, unlogged
 from wattlease.control.load.table import LoadTable, have_finished
 from wattlease.control.servers.inventory import Inventory
@@ -34,7 +34,8 @@ class LoadKeeper:
 
     def by_scope_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
         """What each hall's servers, and then the site's, would draw with nothing held back."""
-        return self._following(snapshot, held).by_scope_w(snapshot)
+        table = self._following(snapshot, held)
+        return (without_ended_strays(table, snapshot) if held.any() else table).by_scope_w(snapshot)
 
     def in_baseline_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
         """The same, but that a server with no figure of its own counts as a baseline now counts it.

@@ -87,6 +87,17 @@ def after_readings(
     )
 
 
+def without_ended_strays(table: LoadTable, snapshot: SiteSnapshot) -> LoadTable:
+    """The table is read once a second, but no answer may count on load that a view shows gone."""
+    at = np.flatnonzero((table.number == 0) & (table.load_w > 0) & snapshot.controlled)
+    shown_w = excess(snapshot.estimate_w[at] - snapshot.inventory.idle_w[at])
+    if not (ended := table.load_w[at] > SUDDEN * shown_w).any():
+        return table
+    load_w = table.load_w.copy()
+    load_w[at[ended]] = shown_w[ended]
+    return replace(table, load_w=load_w)
+
+
 def _running(snapshot: SiteSnapshot) -> Mask:
     in_phase = snapshot.current & (snapshot.phase == Phase.RUNNING.value)
     running: Mask = in_phase & snapshot.running & snapshot.run

@@ -160,10 +160,13 @@ class LoadOracle:
         draws_w = self._unlaunched_w(snapshot, scope, ranks)
         for rank in ranks:
             draws_w[rank.job].append(rank.high_w)
-        counts = Counter(rank.job for rank in ranks if self._may_run(rank, snapshot))
+        may_run = [rank for rank in ranks if self._may_run(rank, snapshot)]
+        counts = Counter(rank.job for rank in may_run)
+        # A rank that the ledger gave up is other load to a leader that has only its meter.
+        strays = Counter(x.job for x in may_run if snapshot.allocations.unregistered[x.server])
         for number in draws_w:
             if (job := leader.ledger.state.jobs.get(number)) and not job.finished:
-                counts[number] = max(counts[number], job.spec.servers)
+                counts[number] = max(counts[number], job.spec.servers + strays[number])
         return sum(sum(nlargest(count, draws_w[number])) for number, count in counts.items())
 
     def _unlaunched_w(
