@@ -59,3 +59,25 @@ The fleet also refused once a site that it needed had said nothing for 3 s. That
 | The clients waited for all sites to be steady in the same second, and for each only as long as its size allowed | Each site must have been steady, and be a member. So small sites' machines can start minutes later |
 
 One wrong turn: a copy of `nation` at 1/28 of its size never reached its event. Its smallest site had its ramp limit scaled down too, and was still measuring its jobs' stops after 500 s.
+
+## The first run
+
+This was `80c0100c`, on seed 518207. **It passed every check, but lost 26.3% of the work.** The fleet accepted in 1.5 s, both leaders were killed within 15 ms of that, and the fleet's leader took 0.17 of a core. The smaller sites that we looked at lost 10.5 to 10.9%, as their prices had said. But 256,297 leases lapsed at the largest, which fell to 617 MW and lost about 47%.
+
+Its new leader had a full core's work for 8 s, and then resigned. We reproduced that on one machine with three real controllers, 150 real relay cores and arrays for the agents. Busy loops on the controllers' cores slowed them down. There were three causes.
+
+- **Digests fed on themselves.** A digest repeats every reading that has not been acknowledged, and a relay with news sent one every 83 ms. So a leader that was behind got more to read, and fell further behind. At a site of 50 relays or more, news now waits while a digest is unanswered. After three such digests only one a second is sent.
+- **The leader blamed the relays for digests that it had put aside** until the end of a round. It now judges their silence only between rounds.
+- **A new leader renewed no lease under a limit until its first plan.** That keeps a broken planner from holding leases up. But here the roll call and the first plan took 3.8 s, and leases begin to lapse about 2 s after a leader dies. An allowance for each term would let leaders that keep failing renew for ever, so it counts from the last round that any leader finished.
+
+The table has the least time that was left of any relay's grant, in one run each. Leases begin to lapse under 2 s.
+
+| the controllers have | before | with the first two mends | with all three |
+| --- | --- | --- | --- |
+| a whole core | | | 3.8 s |
+| half a core | -3.4 s, and an extra term | 0.4 s | 2.8 s |
+| a third of a core | -12.8 s, and two resignations | -5.0 s, and an extra term | -1.2 s, and four extra terms |
+
+The lent machines answered the hold in 1.1 s, where these three took 1.0, 1.7 and 1.8 to 2.3 s.
+
+One fault remains. A raise expires 0.3 s after its round began, and a slow leader's plan takes about that long. With half a core, 79 to 98% of the raises came too late, and with a whole core none. So a slow leader gives back too little of what it shed at first, and climbs slowly afterwards: 2.4 MW/s in this run, under a limit of 15.
