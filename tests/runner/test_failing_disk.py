@@ -1,12 +1,16 @@
 """An agent's runner goes on pausing and resuming its rank while the state disk is dead or hung."""
 
 import os
+import threading
 from contextlib import contextmanager
+from types import SimpleNamespace
 
 import pytest
 
 from tests.runner.harness import eventually, pause, scan
 from tests.runner.test_diskless_pauses import Server, either_pause
+from wattlease.job.mailbox import RankStatus
+from wattlease.job.status_writer import StatusWriter
 from wattlease.model.ports import SaveError
 from wattlease.runner.failing_disk import DiskWaryRunner
 from wattlease.runner.settings import JobSettings
@@ -81,3 +85,18 @@ def test_a_job_is_ended_on_a_dead_disk_and_is_called_gone_only_once_that_is_back
         eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
     assert not server.sleepers()
     eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
+
+
+def test_a_program_steps_on_while_its_progress_cannot_be_written_and_no_late_write_undoes_a_pause():
+    works, written = threading.Event(), []
+    writer = StatusWriter(
+        SimpleNamespace(write_status=lambda x: works.wait() and written.append(x))
+    )
+    works.set()
+    writer.publish(RankStatus())
+    works.clear()
+    for step in range(100):
+        writer.publish(RankStatus(progress_s=step))
+    threading.Timer(0.05, works.set).start()
+    writer.publish(paused := RankStatus(waiting=True, progress_s=99))
+    assert written == [RankStatus(), RankStatus(progress_s=0), paused]

@@ -19,10 +19,10 @@ from wattlease.job.mailbox import (
     MEMORY_VARIABLE,
     Mailbox,
     Orders,
-    RankStatus,
     say,
 )
 from wattlease.job.seats import Seat, local_place
+from wattlease.job.status_writer import StatusWriter
 from wattlease.job.stuck_saves import STUCK_S, STUCK_VARIABLE, ending_if_stuck
 
 POLL_S = 0.05
@@ -83,7 +83,7 @@ class GangMember:
         self._held_for = self._orders_written = 0
         self._unmoved = False
         self._due = self.status
-        self._published: RankStatus | None = None
+        self._writer = StatusWriter(self.mailbox)
         self._meeting: meeting.Meeting | None = None
         self._join = partial(
             meeting.join,
@@ -186,10 +186,8 @@ class GangMember:
         self._publish()
 
     def _publish(self) -> None:
-        if self._speaks and self._due != self._published:
-            with suppress(OSError):  # A full disk must not kill the job. The next step tries again.
-                self.mailbox.write_status(self._due)
-                self._published = self._due
+        if self._speaks:
+            self._writer.publish(self._due)
 
     def close(self) -> None:
         self._leave_meeting()
