@@ -43,5 +43,8 @@ Once its processes have ended, the agent waits or dies as before, because the ex
 
 With real daemons, a sliced job's state disk was failed in an event: once by shutting XFS down, and once with a FUSE mount that never answers. Both times the job ran 24% of the rest of the window and all of the time after it, and no daemon exited.
 
+A program of the Python API still stood still on a hung disk, in the library's own write of its progress. That write now has a thread, and a step waits for it for 1 s, once in each hang.
+Under 20 s of `fsfreeze`, with real daemons, the program was still taking steps. Only progress may be late: if "no longer paused" or "no longer held" were, the agent would act on a falsehood. So a `step` pause still waits for the disk.
+
 **Not mended.** Until the format is raised, a `step` job cannot be paused or resumed on a read-only disk. A process that began under 0.4.0 looks for its pause only there, and it may not be frozen.
 So nothing can reach it. It is reported as it is, and the leader takes the power elsewhere.

@@ -79,6 +79,14 @@ def test_writes_to_a_hung_disk_are_made_in_order_once_it_is_back(yard):
     eventually(lambda: written == ["first", "second"])
 
 
+def test_a_job_that_is_stopped_once_on_a_hung_disk_is_gone_when_that_is_back(yard):
+    server = WaryServer(yard, "freeze")
+    with hung(server.disk):
+        scan(server.runner)
+        server.runner.stop("cancelled")
+    eventually(lambda: server.runner.scan() is None)
+
+
 def test_a_job_is_ended_on_a_dead_disk_and_is_called_gone_only_once_that_is_back(yard):
     server = WaryServer(yard, "freeze")
     with dead(server.disk), pytest.raises(IsADirectoryError):

@@ -86,7 +86,8 @@ class DiskWaryRunner(ProcessRunner):
         return self._ask_disk(partial(super().wind_down, grace_s), lambda _: not self._disk_error)
 
     def stop(self, why: StopReason) -> None:
-        self._ask_disk(partial(super().stop, why), self._let_go)
+        on_disk = partial(super().stop, why)
+        self._ask_disk(on_disk, partial(self._let_go, on_disk))
 
     def launched_by(self) -> Start | None:
         return self._ask_disk(super().launched_by, lambda _: None)
@@ -148,10 +149,16 @@ class DiskWaryRunner(ProcessRunner):
         if self._disk_error:
             raise SaveError(f"the server's state disk has failed: {self._disk_error}")
 
-    def _let_go(self, instance: Instance) -> None:
+    def _let_go(self, on_disk: Callable[[], None], instance: Instance) -> None:
+        """Our own rank's stop is recorded once the disk is back, or it would look like a crash.
+
+        To stop another scheduler's job is to resume it, which must never happen late.
+        """
         if instance.record.external is not None:
             self.resume()
         instance.group.end()
+        if instance.record.external is None:
+            self._disk.submit(on_disk)
 
 
 def _lift_hold(instance: Instance) -> None:
