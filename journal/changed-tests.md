@@ -78,7 +78,9 @@ Again, a reader who wrote none of them read every change to existing tests, draw
 | Starting pods are sliced, and no longer only capped | Sound: one whose probes were not lent the time is still only capped. But the whole-offer test now asks a rule that never reads a pod's status, so it cannot see a node that thaws an evicted pod | The node's own slicer is tested with such a pod |
 | A lone failing job is given up after five tries | As strict. A bad server failed a sound job before too, after 25 minutes, and such a job has no checkpoint to lose | |
 | A `step` job on a read-only disk, during an upgrade, became a limit | [The argument](slow-failures.md#a-dead-or-hung-state-disk) holds, and the test requires the honest report | |
-| The page's test of a rack no longer sheds | Weaker, after one failure in six that was never reproduced. `test_rack_events.py` holds the baseline to 1.5%, and shedding to true power | Left. No real-time test sheds for a rack |
-| The oracle of running sums takes the leader's word for which servers it has given up on | Looser, with a reason. It fails if they are over 5%, and true power is judged as before | |
+| The page's test of a rack no longer sheds | Weaker, after one failure in six that was never reproduced. `test_rack_events.py` holds the baseline to 1.5%, and shedding to true power | Its author made it shed again, and it now checks true power too |
+| The oracle of running sums takes the leader's word for which servers it has given up on | Looser, with a reason. Each counts only by its lease's end, however many they are, and true power is judged as before | |
 | Under a minute's ramp, leases may outlast 9.25 s | That is the promise, on such sites alone. The simulator holds each server to its own grace, and drills hold it only to the longest | |
+| A broken minute's ramp is excused as a `steep request` | **Wider than its reason.** An event counted as steep at the level where it was held, so any over-shedding excused itself | Only three of the site's largest jobs beyond its drop are excused |
+| The oracle of loads also counts a job that waits for a server where it once ran, and a given-up rank that a new leader takes for stray load | Looser, with reasons. Each adds only that job's own ranks | |
 | The rest | As strict, or stricter | |

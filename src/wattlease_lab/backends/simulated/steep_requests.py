@@ -4,6 +4,7 @@ The manual names each kind. A sweep counts them as misses, and no drill is allow
 
 - An event is over-delivered, since its target comes first, and is steep at the level where it is
   held. Cover comes in whole servers, and on a site of a few dozen the limit may be three of those.
+  Only `COVER_JOBS` are excused, or a leader that shed far too much would excuse itself.
 - Events in several scopes are steep only together.
 - Past the fault budget, a request is shed for at once, and then has to be refused.
 """
@@ -13,20 +14,26 @@ from math import inf
 
 from msgspec.structs import replace
 
+from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks import minute_ramp
 from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding, MinuteRampTerms
 from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
 from wattlease_lab.record import DrillRecord, MeterTrace
+from wattlease_lab.scenario.schema import Scenario
+
+COVER_JOBS = 3
+"""Of the site's largest: one each for failed caps, silent servers and slices."""
 
 
 def set_apart(
-    findings: list[Finding], record: DrillRecord, terms: CheckTerms, wild: bool
+    findings: list[Finding], record: DrillRecord, terms: CheckTerms, plan: SimPlan
 ) -> list[Finding]:
     """The same findings, but a broken minute ramp gets another rule if it has only those causes."""
     ramp = terms.minute_ramp
     if ramp is None or all(each.rule != "minute ramp" for each in findings):
         return findings
     given, events = {}, exchanges(record.history)
+    wild, cover_mw = plan.standard == "wild", COVER_JOBS * _largest_job_mw(plan.scenario)
     for event in events:
         asked = ramp.amended.get(event.sent.id, [])
         if wild and not event.accepted and not event.answer.feasible_mw:
@@ -34,12 +41,18 @@ def set_apart(
         steep = [
             x
             for x in asked
-            if _is_steep_among(_as_held(x, event, record.meter), event, events, ramp)
+            if _is_steep_among(_as_held(x, event, record.meter, cover_mw), event, events, ramp)
         ]
-        given[event.sent.id] = list(_as_given(steep, event, record.meter))
+        given[event.sent.id] = list(_as_given(steep, event, record.meter, cover_mw))
     if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
         return findings
     return [Finding("steep request", x.message) if x.rule == "minute ramp" else x for x in findings]
+
+
+def _largest_job_mw(scenario: Scenario) -> float:
+    above_idle_w = {kind.name: kind.peak_w - kind.idle_w for kind in scenario.server_types}
+    each_w = {workload.name: above_idle_w[workload.server_type] for workload in scenario.workloads}
+    return max((job.nodes * each_w[job.workload] for job in scenario.jobs), default=0.0) / 1e6
 
 
 def _before_mw(fall: AskedFall, event: Exchange, meter: MeterTrace) -> float:
@@ -47,12 +60,13 @@ def _before_mw(fall: AskedFall, event: Exchange, meter: MeterTrace) -> float:
     return float(before.power_w(event.sent.part).mean()) / 1e6
 
 
-def _as_held(fall: AskedFall, event: Exchange, meter: MeterTrace) -> AskedFall:
+def _as_held(fall: AskedFall, event: Exchange, meter: MeterTrace, cover_mw: float) -> AskedFall:
     """Down to the mean of its window, if that is under its target."""
     if not len(window := meter.between(fall.due_s, event.end_s)):
         return fall
     held_mw = float(window.power_w(event.sent.part).mean()) / 1e6
-    return replace(fall, drop_mw=max(fall.drop_mw, _before_mw(fall, event, meter) - held_mw))
+    given_mw = min(_before_mw(fall, event, meter) - held_mw, fall.drop_mw + cover_mw)
+    return replace(fall, drop_mw=max(fall.drop_mw, given_mw))
 
 
 def _is_steep_among(
@@ -68,10 +82,13 @@ def _is_steep_among(
     return minute_ramp.is_steep(together, ramp.mw_per_min)
 
 
-def _as_given(steep: list[AskedFall], event: Exchange, meter: MeterTrace) -> Iterator[AskedFall]:
+def _as_given(
+    steep: list[AskedFall], event: Exchange, meter: MeterTrace, cover_mw: float
+) -> Iterator[AskedFall]:
     """Each steep fall, down to the lowest that its scope came by the end of its window."""
     for fall in steep:
         until_s = max(event.end_s, fall.due_s) if event.accepted else fall.due_s
         during_w = meter.between(fall.sent_s, until_s).power_w(event.sent.part)
         given_mw = _before_mw(fall, event, meter) - float(during_w.min(initial=inf)) / 1e6
+        given_mw = min(given_mw, fall.drop_mw + cover_mw)
         yield replace(fall, drop_mw=max(given_mw, fall.drop_mw * event.accepted), settled_s=until_s)
