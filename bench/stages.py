@@ -11,6 +11,12 @@ LEAST_S = 2e-5
 """Stages that take less than this a round are shown together."""
 
 
+def _plan_in_one_piece(given):
+    """So that a large site's plan is one call, which can be timed."""
+    yield
+    return replica.plan(given)
+
+
 class Stages:
     """A view works a value out when it is first asked for, so the first asker pays for it."""
 
@@ -19,6 +25,8 @@ class Stages:
         self._originals = []
         self._originals.append((replica, "plan", replica.plan))
         replica.plan = self._timed(replica.plan)
+        self._originals.append((replica, "plan_in_pieces", replica.plan_in_pieces))
+        replica.plan_in_pieces = _plan_in_one_piece
         for kind in {type(part) for part in vars(leader).values()}:
             for name, call in list(vars(kind).items()):
                 if kind.__module__.startswith("wattlease.control") and isfunction(call):
