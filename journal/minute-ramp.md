@@ -86,6 +86,19 @@ server as it answered: 78 kW fell to 41 in a second, for a target of 69. No targ
 the budget, so now a sinking limit stands in for it. The first version never let that limit lie above the
 scope. Each job that was paused whole then pulled it down, and 24 kW went in 1.2 s.
 
+**Counting silent servers was the wrong test.** At first a glide stood still, and the target gave way,
+whenever a quarter of the site was silent. On real daemons, one hall of three was put in shadow mode and
+stopped. An event on another hall was then accepted, and was at 150% of its target at the deadline.
+
+| rule | verdict |
+| --- | --- |
+| Count only silent servers in the scope whose leases still run. | Not built. An event that is accepted while those run would still be missed, and one cut rack would loosen a rack's event. |
+| Count only those that fell silent after the request. | Not built. A new leader does not know when they did. |
+| Refuse events while a quarter is silent. | Not built. It refuses what healthy halls can give, and does nothing for bookings. |
+| **Give way only if the servers that answer cannot meet the target.** | Chosen. Admission asks the same with more margin, so what it accepts passes. |
+
+A glide no longer stands still either. It sinks until the servers that answer have nothing left.
+
 Three conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`.
 
 | conflict | example | why it stays |

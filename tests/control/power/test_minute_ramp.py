@@ -185,3 +185,33 @@ def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
     live.wait(90)
     assert live.power_mw() <= answer.target_mw
     assert largest_change_mw(live) <= LIMIT_MW
+
+
+def silence_hall(live, hall):
+    live.cluster.network.cut.update(x.name for x in live.cluster.site.servers if x.hall == hall)
+
+
+@pytest.mark.parametrize("in_shadow", [True, False])
+def test_a_silent_hall_does_not_hold_back_another_halls_event(in_shadow):
+    live = gentle_site(halls=2, changeable=True)
+    if in_shadow:
+        assert live.ask(api.SetControl(False, hall="0")).applied
+        live.wait(8)
+    silence_hall(live, "0")
+    live.wait(15)
+    live.assert_kept(live.event("e", 60, hold_s=10, hall="1", drop_mw=0.0135))
+    assert not in_shadow or largest_change_mw(live) <= LIMIT_MW
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize("silent_s", [15, 200], ids=["leases run", "leases have ended"])
+def test_an_event_that_is_accepted_while_many_of_its_servers_are_silent_is_kept(silent_s, failover):
+    live = gentle_site(halls=2)
+    silence_hall(live, "0")
+    live.wait(silent_s)
+    answer = live.event("e", 100, hold_s=10, limit_mw=live.power_mw() - 0.02)
+    if failover:
+        live.wait(20)
+        live.cluster.leader().kill()
+    live.assert_kept(answer)
+    assert largest_change_mw(live) <= LIMIT_MW

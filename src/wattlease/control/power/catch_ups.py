@@ -4,12 +4,15 @@ While they were out of reach, the scope could not keep to its glide. To take the
 first servers that answer would break the minute's limit, which holds whatever fails. A target is
 not promised that far past the fault budget, so it gives way: a limit that sinks evenly stands in
 for it, until little is left to shed.
+
+A target never gives way while the servers that answer can meet it. Admission counts silent servers
+in the same way, so those that were silent when an event was accepted do not loosen it.
 """
 
 from dataclasses import replace
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO
+from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.limits import Limit, LimitId, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
@@ -45,8 +48,9 @@ class CatchUps:
 
     def step(self, view: SiteSnapshot, governed: list[Limit]) -> None:
         last, now, site = self._aims_w, view.now, view.inventory.site
-        lost = bool(governed) and _many_are_lost(view)
-        behind = [x for x in governed if (lost or x.identity in last) and not _is_steep(x, view)]
+        lost = bool(governed) and are_many(_lost(view), view)
+        gentle = (x for x in governed if not is_steep(x, view))
+        behind = [x for x in gentle if x.identity in last or (lost and is_out_of_reach(x, view))]
         pace_w = ramp_limit.fall_pace_w_per_s(site) / max(len({x.scope for x in behind}), 1)
         usual_w, self._aims_w, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
         for limit in behind:
@@ -62,19 +66,38 @@ class CatchUps:
                 self.stand_ins[limit.identity] = aimed_at(eased, aim_w, view)
 
 
-def _many_are_lost(view: SiteSnapshot) -> bool:
+def are_many(silent: Mask, view: SiteSnapshot) -> bool:
+    """Servers in shadow mode are never lowered, so nothing is lost with them."""
+    inventory = view.inventory
+    return bool((silent & ~inventory.shadow).sum() > max(LOST_SHARE * inventory.count, 1))
+
+
+def reachable_w(limit: Limit, view: SiteSnapshot) -> float:
+    """Where its scope would be when it is due, if every server that answers gave all it can."""
+    shed = Shed(view)
+    shed.cap(obeying := view.controlled & ~view.inventory.shadow)
+    shed.stop(obeying)
+    return shed.settled_w(levels(limit, view))
+
+
+def is_out_of_reach(limit: Limit, view: SiteSnapshot) -> bool:
+    """Whether its target needs more from silent servers than their ending leases will give."""
+    missed = view.silent & ~view.inventory.shadow & view.inventory.within(limit.scope)
+    return bool(missed.any()) and reachable_w(limit, view) > limit.target_w
+
+
+def _lost(view: SiteSnapshot) -> Mask:
     """A new leader may only have yet to hear from the relays of those that it knows nothing of."""
     since = view.now - view.inventory.site.timing.lease_s
     heard = view.envelope.standing.heard
-    lost = (
+    return (
         view.silent
         & (heard < since)
         & ((heard > LONG_AGO) | (view.envelope.server_table.since < since))
     )
-    return bool(lost.sum() > max(LOST_SHARE * view.inventory.count, 1))
 
 
-def _is_steep(limit: Limit, view: SiteSnapshot) -> bool:
+def is_steep(limit: Limit, view: SiteSnapshot) -> bool:
     """Whether its own deadline is still to come, and may demand more than the usual pace."""
     time_s = limit.due - limit.start + limit.notice_s
     allowed_w = ramp_limit.fall_pace_w_per_s(view.inventory.site) * time_s

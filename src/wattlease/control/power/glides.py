@@ -16,7 +16,15 @@ from wattlease.control.plan.aiming import choose
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
-from wattlease.control.power.catch_ups import LOST_SHARE, CatchUps, aimed_at, unhurried
+from wattlease.control.power.catch_ups import (
+    CatchUps,
+    aimed_at,
+    are_many,
+    is_out_of_reach,
+    is_steep,
+    reachable_w,
+    unhurried,
+)
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
@@ -127,10 +135,14 @@ class Glides:
         present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
         usual_w = ramp_limit.usual_move_w(view.inventory.site)
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
-        unheard = view.silent.mean() > LOST_SHARE
-        if last is None or unheard or present_w > last.present_w + its.band_w + usual_w:
+        if last is None or present_w > last.present_w + its.band_w + usual_w:
             last = _Height(now, present_w, present_w)
         even_w = end_w + (last.level_w - end_w) * left_s / max(left_s + now - last.at, 1e-9)
+        if are_many(view.silent, view):
+            # A line that ran on ahead of the scope would be a step when they answer again.
+            even_w = max(even_w, reachable_w(glide, view))
+            if is_out_of_reach(limit, view) and not is_steep(limit, view):
+                even_w = max(even_w, last.level_w - pace_w * (now - last.at))
         aim_w = max(end_w + pace_w * left_s, even_w)
         if aim_w > present_w + REACH_S * pace_w:
             return None
