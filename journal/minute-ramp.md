@@ -98,6 +98,16 @@ stopped. An event on another hall was then accepted, and was at 150% of its targ
 | **Give way only if the servers that answer cannot meet the target.** | Chosen. Admission asks the same with more margin, so what it accepts passes. |
 
 A glide no longer stands still either. It sinks until the servers that answer have nothing left.
+That has a price. These runs have 20 simulated servers, half of them cut off, and a drop of 20 kW in 100 s.
+
+| the cut comes | before: power over target, fall over limit | now |
+| --- | --- | --- |
+| after the request | 1.07, 0.52 | 0.99, 0.70 |
+| before the request, and then a failover | 1.06, 0.55 | 0.83, **1.39** |
+| after the request, and then a failover | 1.06, 0.59 | 0.86, **1.27** |
+
+A new leader cannot tell leases that are ending from those that ended long ago. If it waits for them,
+it misses an event that was accepted without them. So it goes on, and the last two rows are a known issue.
 
 Three conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`.
 
