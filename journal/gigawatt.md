@@ -93,3 +93,7 @@ which looks like [the claim for silent servers' slices](silent-slices.md).
 
 Rounds now run in pieces, a controller touches its memory before it needs it, and a job swings in step on every machine. Arrays hid the slow steps last time, so we ask the same machines again:
 do the answers come within 0.5 s, is the site's own verdict `kept`, and do the two figures of lost work meet their targets?
+
+## The fourth and fifth runs
+
+The running sum now counts on lapses once most servers have answered, and relays hold back from a leader that is behind. Do the answers now come within 0.5 s, and do the other figures repeat on two more seeds?
