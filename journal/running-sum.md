@@ -42,3 +42,8 @@ With that, the sum refused 2 of 16, and so did the old code beside it. **So the 
 The rest goes to the relays and to the rig's packed agents. A last pair, with the first shot and the relays' quicker pushes but no native module, refused 2 of 16 against the old code's 1. Its median answer took 557 ms against 682.
 
 What would end them is to accept just after the deadline, from answers that are dated before it. That changes what an acceptance promises, and was not built.
+
+## An earlier answer is not always lower
+
+A sweep found a sum 10 W under its bound of 68 kW. One server's cap was still falling when it was paused, and its stop would not take hold before the deadline.
+A look holds such a server at the level from which it obeyed. That is higher the sooner it obeys, so the forged report, dated a round ahead, was not the worst case. The term now includes the difference.

@@ -50,6 +50,7 @@ class RunningSum:
         """The view that the orders lead to."""
         self._inside = np.broadcast_to(view.inventory.within(scope), view.inventory.count)
         self._before, self._after = _terms(view, at), _terms(self.obeyed, at)
+        self._allow_for_early_answers()
         if len(overdue := np.flatnonzero(self._owing & view.silent)):
             self._before[_LEVEL, overdue] += _gaps_w(self.obeyed, overdue)
         self._terms = self._before * self._inside
@@ -128,6 +129,21 @@ class RunningSum:
             descent.lapse_risk(outset.drop_w),
         )
         return np.array([change_w, risk.beyond_w.values, risk.variance.values, 0 * change_w])
+
+    def _allow_for_early_answers(self) -> None:
+        """A server whose last cap is still falling starts from higher up the sooner it obeys.
+
+        A look keeps as much of that difference as is left of the new order's fall.
+        """
+        view, obeyed, changes = self._view, self.obeyed, self._view.envelope.changes
+        at = np.flatnonzero(self._owing)
+        if not len(at := at[changes.steady_at(changes.at, view.draws, at) > view.now]):
+            return
+        cap_w = changes.falling_cap_w(at, view.envelope.standing.heard[at]).astype(np.float32)
+        was_w, top_w = obeyed.envelope.changes.was_w[at], obeyed.top_w[at]
+        higher_w = excess(view.draws[at].level_w(cap_w, view.running[at]) - was_w)
+        left = (self._after[_LEVEL, at] - top_w) / np.maximum(was_w - top_w, 1)
+        self._after[_LEVEL, at] += higher_w * left.clip(0, 1)
 
     def _recount(self, servers: Ints) -> None:
         if not len(servers):
