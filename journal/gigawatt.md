@@ -94,6 +94,12 @@ which looks like [the claim for silent servers' slices](silent-slices.md).
 Rounds now run in pieces, a controller touches its memory before it needs it, and a job swings in step on every machine. Arrays hid the slow steps last time, so we ask the same machines again:
 do the answers come within 0.5 s, is the site's own verdict `kept`, and do the two figures of lost work meet their targets?
 
+It passed, and both losses met their targets, which confirms that they had been the rig's. The answers still took 1.1 and 1.5 s. The orders had left after about 0.3 s, but with exactly 5% of the servers cut off,
+the running sum needed an answer from every other one. We infer that it waited for lost datagrams.
+
 ## The fourth and fifth runs
 
 The running sum now counts on lapses once most servers have answered, and relays hold back from a leader that is behind. Do the answers now come within 0.5 s, and do the other figures repeat on two more seeds?
+
+Both passed, and [the manual](../docs/performance.md#150000-servers) has all three runs. We had expected answers in 0.65 to 0.8 s. One came in 0.25 s, and three took as long as before, so that inference was at best part of the cause.
+The run with the quick answer reached its target in 4.1 s, not 2.4, and lost 28.6% of the work, not 26.5%. We have not traced whether counting on lapses costs that.

@@ -81,3 +81,9 @@ The table has the least time that was left of any relay's grant, in one run each
 The lent machines answered the hold in 1.1 s, where these three took 1.0, 1.7 and 1.8 to 2.3 s.
 
 One fault remains. A raise expires 0.3 s after its round began, and a slow leader's plan takes about that long. With half a core, 79 to 98% of the raises came too late, and with a whole core none. So a slow leader gives back too little of what it shed at first, and climbs slowly afterwards: 2.4 MW/s in this run, under a limit of 15.
+
+## The second run
+
+The question was the same, now with the three mends. Sites of 12,000 had peaked at 3.6 cores, so their machines and the small sites' got 6 cores each: 346 in all.
+`797dc113` passed and [met its target](../docs/fleet-drills.md#measured). Lapses fell from 256,297 to 7,500, and the work lost from 26.3% to 17.2%.
+These were other machines, and the first run's had an older processor. So only the table above shows what the mends gain by themselves.
