@@ -63,6 +63,8 @@ class Limit:
     """It is of a standing limit, so no event has its id, and it may be replaced at any time."""
     rack_hall: int | None = None
     """If its scope is a rack: the hall in which that lies."""
+    amended_s: float | None = None
+    """If an amendment gave it its target or its deadline: how long before that deadline."""
 
     @property
     def outer(self) -> int:

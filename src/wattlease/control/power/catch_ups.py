@@ -16,6 +16,7 @@ from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.limits import Limit, LimitId, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.power.shared_pace import is_steep
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
@@ -94,13 +95,4 @@ def _lost(view: SiteSnapshot) -> Mask:
         view.silent
         & (heard < since)
         & ((heard > LONG_AGO) | (view.envelope.server_table.since < since))
-    )
-
-
-def is_steep(limit: Limit, view: SiteSnapshot) -> bool:
-    """Whether its own deadline is still to come, and may demand more than the usual pace."""
-    time_s = limit.due - limit.start + limit.notice_s
-    allowed_w = ramp_limit.fall_pace_w_per_s(view.inventory.site) * time_s
-    return view.now < limit.due and (
-        limit.revision > 0 or limit.baseline_w - limit.target_w > allowed_w
     )

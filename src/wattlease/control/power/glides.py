@@ -3,8 +3,10 @@
 A *glide* is a limit that nobody was promised. It sinks evenly, and arrives at its event's target
 when shedding would otherwise begin, so the event keeps all of its lead for faults. It begins as
 late as the usual pace allows. If that is already past, it begins now and is as steep as it must be.
+Glides in different halls or racks take turns, as `shared_pace` explains.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple
@@ -21,12 +23,12 @@ from wattlease.control.power.catch_ups import (
     aimed_at,
     are_many,
     is_out_of_reach,
-    is_steep,
     reachable_w,
     unhurried,
 )
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.shared_pace import OwedFall, is_steep, take_turns
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -42,11 +44,14 @@ REPLAN_S = 10.0
 
 
 class _Height(NamedTuple):
-    at: LeaseTime
+    """Levels here are aims, which lie a little under targets."""
+
     level_w: float
-    """Where the glide had brought its scope by then."""
+    """Where the glide has brought its scope."""
     present_w: float
-    """Where the scope was, which lags since jobs are lowered whole."""
+    """Where the scope is, which lags since jobs are lowered whole."""
+    end_w: float
+    """Where the scope will be held."""
 
 
 class Glides:
@@ -83,17 +88,22 @@ class Glides:
         self._catch_ups.step(view, self._commitments.governed(now))
         if now < self._stepped_at + STEP_S and version == self._version:
             return
+        step_s = min(now - self._stepped_at, 2 * STEP_S)
         self._stepped_at, self._version = now, version
         self.ahead = self._ahead(view, pace_w := ramp_limit.fall_pace_w_per_s(site))
-        # The falls of different scopes add up at the site's meter, so they share the pace.
-        pace_w /= max(len({x.scope for x in self.ahead}), 1)
-        heights, lowest = self._heights, dict[int, Limit]()
-        self._heights = {}
         kept = self._unders_w.items()
         self._unders_w = {name: its for name, its in kept if now < its[0] + REPLAN_S}
-        for limit in self.ahead:
-            glide = self._glide(limit, view, heights.get(limit.identity), pace_w)
-            if glide and glide.target_w <= lowest.get(limit.scope, glide).target_w:
+        heights = {limit.identity: self._height(limit, view) for limit in self.ahead}
+        self._heights, lowest = {}, dict[int, Limit]()
+        for limit, room_w in self._rooms_w(view, heights, pace_w, step_s):
+            its = heights[limit.identity]
+            aim_w = max(its.end_w + room_w, _least_w(limit, view, its.level_w - pace_w * step_s))
+            if aim_w > its.present_w + REACH_S * pace_w:
+                continue
+            level_w = min(aim_w, max(its.present_w, its.level_w))
+            self._heights[limit.identity] = its._replace(level_w=level_w)
+            glide = aimed_at(replace(unhurried(limit, view), part=PART), aim_w, view)
+            if glide.target_w <= lowest.get(limit.scope, glide).target_w:
                 lowest[limit.scope] = glide
         self.limits = list(lowest.values())
 
@@ -125,26 +135,38 @@ class Glides:
             self._unders_w[limit.identity] = view.now, under_w
         return min(its.aim_w, limit.target_w - self._unders_w[limit.identity][1])
 
-    def _glide(
-        self, limit: Limit, view: SiteSnapshot, last: _Height | None, pace_w: float
-    ) -> Limit | None:
-        """Levels here are aims, which lie a little under targets. None if it binds nothing yet."""
-        now, lead_s = view.now, self._commitments.lead_s
-        glide = replace(unhurried(limit, view), part=PART)
-        its, end_w = levels(glide, view), self._end_w(limit, view)
-        present_w, left_s = Shed(view).settled_w(its), max(limit.due - lead_s - now, 0.0)
+    def _height(self, limit: Limit, view: SiteSnapshot) -> _Height:
+        """Where the last step left its glide."""
+        its, last = levels(unhurried(limit, view), view), self._heights.get(limit.identity)
+        present_w = Shed(view).settled_w(its)
         usual_w = ramp_limit.usual_move_w(view.inventory.site)
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
         if last is None or present_w > last.present_w + its.band_w + usual_w:
-            last = _Height(now, present_w, present_w)
-        even_w = end_w + (last.level_w - end_w) * left_s / max(left_s + now - last.at, 1e-9)
-        if are_many(view.silent, view):
-            # A line that ran on ahead of the scope would be a step when they answer again.
-            even_w = max(even_w, reachable_w(glide, view))
-            if is_out_of_reach(limit, view) and not is_steep(limit, view):
-                even_w = max(even_w, last.level_w - pace_w * (now - last.at))
-        aim_w = max(end_w + pace_w * left_s, even_w)
-        if aim_w > present_w + REACH_S * pace_w:
-            return None
-        self._heights[limit.identity] = _Height(now, min(aim_w, max(present_w, even_w)), present_w)
-        return aimed_at(glide, aim_w, view)
+            return _Height(present_w, present_w, self._end_w(limit, view))
+        return _Height(last.level_w, present_w, self._end_w(limit, view))
+
+    def _rooms_w(
+        self, view: SiteSnapshot, heights: dict[LimitId, _Height], pace_w: float, step_s: float
+    ) -> Iterator[tuple[Limit, float]]:
+        """Each limit ahead, and how far above its end its scope may be after this step."""
+        gentle, groups = list[OwedFall](), list[list[OwedFall]]()
+        for limit in self.ahead:
+            its, left_s = heights[limit.identity], limit.due - self._commitments.lead_s - view.now
+            fall = OwedFall(limit, max(its.level_w - its.end_w, 0.0), max(left_s, 0.0))
+            if is_steep(limit, view):
+                groups.append([fall])
+            else:
+                gentle.append(fall)
+        for falls in (*groups, gentle):
+            yield from zip((x.limit for x in falls), take_turns(falls, pace_w, step_s), strict=True)
+
+
+def _least_w(limit: Limit, view: SiteSnapshot, paced_w: float) -> float:
+    """How low a glide may go while many servers are silent. `paced_w` is a usual step lower.
+
+    A line that ran on ahead of the scope would be a step when they answer again.
+    """
+    if not are_many(view.silent, view):
+        return 0.0
+    gives_way = is_out_of_reach(limit, view) and not is_steep(limit, view)
+    return max(reachable_w(unhurried(limit, view), view), paced_w * gives_way)
