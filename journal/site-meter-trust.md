@@ -43,3 +43,22 @@ overhead became 0, and the leader spent it. I thought of clearing a meter only a
 site whose load had fallen for good would then refuse events for ever. So a meter that comes back with less overhead
 waits 15 minutes, and never during an event. A value that only repeats may not lower the overhead either: a frozen
 meter hid a rise of up to 2% before it was caught.
+
+## A meter that is ahead of the servers
+
+A sweep found three baselines 4 to 5% too high (`--large`, seed 44020138). Every rule here allowed for a site meter that lags the servers.
+But a change that nobody ordered reaches the leader through the servers up to 2.25 s late, so the site meter often shows it first.
+On a site of 95 kW with no overhead at all, that did three things:
+
+| step in load | what the leader made of it | the rule now |
+| --- | --- | --- |
+| a rise of 16 kW | 3 kW of overhead. That is the safe side for a promise, but it also went into the record of power whenever the meter was in doubt | The record has an overhead of its own. It waits until the servers have reported a reading's moment, and moves only as far as timing cannot explain |
+| a fall of 16 kW | a broken meter, for 13 s. The 3 kW made it look like a lost phase, which can mean 15 minutes of refusals | The verdict is withdrawn if the servers' reports of the next 2.25 s bear out every disputed reading |
+| a rise of 15 kW | 109 kW for a second, since the rise was in the meter's excess and then in the servers' sum too | The recorded power lies between the two witnesses. The upper bound is as it was |
+
+The first row made most of the seed's error, and only because of the second. Two of the three baselines are now within 1%.
+The third is 2.1% high: the fall lies inside its ten seconds, and no meter showed it until 1.1 s later.
+
+I first put off the verdict on an implausible reading until the servers had caught up. Then a meter that really breaks is believed for 2 s longer,
+and two tests rightly failed. So it is doubted at once and cleared afterwards. The price is that a large job's end can still cause a second or two of refusals.
+I also thought of making the one overhead unbiased. But where the load never stands still, a real rise in cooling would then go unseen by promises.

@@ -22,8 +22,9 @@ Logged, and so read from the ledger:
 Rebuilt from what servers, relays, stores and the last leader report:
   `ServerTable.*`, `Observer.*`, `Attendance`   readings, caps in force, what jobs want, shifts of
                            slices. Until a server answers, it counts at its peak
-  `History.*`, `OutageBackfill`, `SiteMeterValidator`   recent power and trust in the site meter,
-                           which followers get each second; the relays' sums for any gap
+  `History.*`, `OutageBackfill`, `SiteMeterValidator`, `LikelyOverhead`   recent power and trust in
+                           the site meter, which followers get each second; the relays' sums for
+                           any gap
   `CopyManager.*`, `RollCaller.*`, `InstanceReconciler.*`   which store has which copy, and what
                            runs where. Every proof of a stop is asked for again
   `Upgrades`, `Maintainer`, `Takeover`, `Armourer`, `TenantTeller`   who has been told what.

@@ -11,7 +11,8 @@ from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from tests.lab.backends.simulated.sites import offer, site
 from wattlease.control.metering.history import History, MeterTrust, Second
-from wattlease.control.metering.site_meter import UNREAD, Servers, SiteMeterValidator
+from wattlease.control.metering.likely_overhead import Servers
+from wattlease.control.metering.site_meter import UNREAD, SiteMeterValidator
 from wattlease.control.servers.inventory import Inventory
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec

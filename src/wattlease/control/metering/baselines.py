@@ -98,7 +98,7 @@ class Baselines:
         leases kept from their jobs, which no drop from this baseline counts on.
         """
         was_w = min(mean.power_w, mean.load_w)
-        overhead_w = self.history.meter.overhead_w * (scope == WHOLE_SITE)
+        overhead_w = self.history.meter.likely_overhead_w * (scope == WHOLE_SITE)
         if mean.load_w == NEVER:  # No leader kept a table for some of those seconds.
             was_w -= overhead_w
         fall_w = was_w - self._servers_load_w(snapshot, scope)

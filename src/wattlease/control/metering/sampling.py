@@ -7,9 +7,10 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.bounds.readings import unmeasured_scopes, witnessed
 from wattlease.control.metering.history import Contact, History, Second
+from wattlease.control.metering.likely_overhead import Servers
 from wattlease.control.metering.outage import run_down_w
 from wattlease.control.metering.racks import rack_seconds
-from wattlease.control.metering.site_meter import Servers, SiteMeterValidator
+from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
@@ -41,8 +42,9 @@ class Sampler:
         if not unmeasured[WHOLE_SITE]:
             self._note_contact(snapshot, power_w)
         elif self.server_table.readings["heard"].max() == LONG_AGO:
+            overhead_w = self.site_meter.likely_overhead_w
             power_w = estimated_w = run_down_w(
-                self.history, self.inventory, self.clock, self.site_meter.overhead_w, power_w, now
+                self.history, self.inventory, self.clock, overhead_w, power_w, now
             )
         if self.inventory.site_metered:
             self._tell_site_meter(
