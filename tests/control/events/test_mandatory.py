@@ -169,14 +169,14 @@ def test_a_far_reserve_is_not_at_risk_once_the_baseline_has_sunk_to_such_a_limit
     assert live.power_mw() > deep_mw + 0.02
 
 
-def verdicts_of_a_reserve_called_at_its_start():
+def test_the_site_comes_back_up_in_time_for_a_reserve_to_have_its_baseline():
     live, _ = deep_until_it_nears(reserve_from, 500, 501)
     before_mw = live.power_mw()
     live.ask(api.CallReserve("r", "at its start"))
     live.wait(2)
     assert live.power_mw() < before_mw - 0.95 * 0.02
     live.wait(20)
-    return [x.verdict for x in live.ask(api.GetReserve("r")).firings]
+    assert [x.verdict for x in live.ask(api.GetReserve("r")).firings] == ["kept"]
 
 
 def test_the_site_comes_back_up_in_time_for_jobs_to_be_parked():

@@ -209,10 +209,18 @@ def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> Non
     view, (goal, wanted, planner, _) = given.view, course
     for each in wanted:
         next_w = _next_w(given, raises, each) + room_to_resume_w(view, each.limit.scope)
-        lower_for(each, wanted, next_w, shed, goal, planner)
+        # A sliced server with a new cap counts as running until that has settled. A firing that is
+        # met would be put in doubt by that, so it takes its room for raises from other servers.
+        met = given.keeps_caps and shed.settled_w(each) <= each.aim_w + each.band_w
+        toward = _with_sliced_caps_kept(goal, view) if met else goal
+        lower_for(each, wanted, next_w, shed, toward, planner)
     if (view.run & ~shed.run & view.draws.sliced).any():
         fill_gaps(view, shed, goal, planner())
         hold_back(view, shed, wanted)
+
+
+def _with_sliced_caps_kept(goal: Plan, view: SiteSnapshot) -> Plan:
+    return replace(goal, cap_w=select(view.draws.sliced & ~view.run, view.cap_w, goal.cap_w))
 
 
 def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
