@@ -14,6 +14,7 @@ Logged, and so read from the ledger:
                            that they have taken, and their verdicts
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
+  `CeilingKeeper`, `Ceilings`   the longest leases and highest grants that servers may hold
   `StraySwings`            the largest step seen in load of no known job
   `Smoother.*`             the troughs of the jobs that are smoothed
   `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
@@ -46,7 +47,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Governor`               prices, and the credit or debt of a window's mean so far
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides.*`, `Stagger`    the way down to each target, and the order in which leases would end.
-                           Until they are renewed, leases count as long as the inventory allows
+                           Until they are renewed, leases count as long as the log allows
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
   `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader

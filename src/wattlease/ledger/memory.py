@@ -68,6 +68,17 @@ class Vacated(Struct, frozen=True, array_like=True, gc=False):
         return abs(calendar_s - self.calendar_s) <= COOLING_S
 
 
+class LoggedCeilings(Struct):
+    """The most that each server has been granted, as `control/servers/ceilings.py` packs it."""
+
+    site: bytes
+    history: int
+    """With `site`, an inventory's digest: what the servers were numbered and led under."""
+    table: bytes
+    lifts: list[tuple[bytes, bytes]] = []
+    """Servers whose ceilings have been lifted since, and their new ones. Oldest first."""
+
+
 class LoggedMemory(Struct):
     acting: dict[str, Preparations] = {}
     """The events for which jobs have left or servers have been switched off."""
@@ -83,6 +94,7 @@ class LoggedMemory(Struct):
     """By job number."""
     vacated: list[Vacated] = []
     """Oldest first. Their meters may still show the job or its fans, which is no other load."""
+    ceilings: LoggedCeilings | None = None
 
     def vacate(self, servers: tuple[str, ...], at: datetime) -> None:
         self.vacated.append(Vacated(at_s := at.timestamp(), servers))

@@ -199,8 +199,17 @@ def test_a_silent_hall_does_not_hold_back_another_halls_event(in_shadow):
         live.wait(8)
     silence_hall(live, "0")
     live.wait(15)
-    live.assert_kept(live.event("e", 60, hold_s=10, hall="1", drop_mw=0.0135))
-    assert not in_shadow or largest_change_mw(live) <= LIMIT_MW
+    if not in_shadow:  # Its ending leases take half of the pace.
+        assert live.event("quick", 60, hall="1", drop_mw=0.0135).result == "refused"
+    live.assert_kept(live.event("e", 60 if in_shadow else 130, hold_s=10, hall="1", drop_mw=0.0135))
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_nor_does_it_hold_back_a_steep_one():
+    live = gentle_site(halls=2)
+    silence_hall(live, "0")
+    live.wait(15)
+    live.assert_kept(live.event("e", 55, hold_s=10, hall="1", drop_mw=0.0135))
 
 
 def event_with_half_silent(silent_s, failover):
@@ -219,5 +228,4 @@ def event_with_half_silent(silent_s, failover):
 def test_an_event_that_is_accepted_while_many_servers_are_silent_is_kept(leases_run, failover):
     live, answer = event_with_half_silent(15 if leases_run else 200, failover)
     live.assert_kept(answer)
-    if not (leases_run and failover):  # That case is in tests/known/test_silent_and_failover.py.
-        assert largest_change_mw(live) <= LIMIT_MW
+    assert largest_change_mw(live) <= LIMIT_MW

@@ -28,7 +28,7 @@ from wattlease.control.power.catch_ups import (
 )
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
-from wattlease.control.power.shared_pace import OwedFall, is_steep, take_turns
+from wattlease.control.power.shared_pace import OwedFall, is_steep, lapsing_elsewhere_w, take_turns
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -149,16 +149,19 @@ class Glides:
         self, view: SiteSnapshot, heights: dict[LimitId, _Height], pace_w: float, step_s: float
     ) -> Iterator[tuple[Limit, float]]:
         """Each limit ahead, and how far above its end its scope may be after this step."""
-        gentle, groups = list[OwedFall](), list[list[OwedFall]]()
+        gentle, groups, lapsing_w = list[OwedFall](), list[list[OwedFall]](), {}
         for limit in self.ahead:
-            its, left_s = heights[limit.identity], limit.due - self._commitments.lead_s - view.now
-            fall = OwedFall(limit, max(its.level_w - its.end_w, 0.0), max(left_s, 0.0))
+            its = heights[limit.identity]
+            left_s = max(limit.due - self._commitments.lead_s - view.now, 0.0)
+            lapsing_w[limit.identity] = beside_w = lapsing_elsewhere_w(limit, left_s, view)
+            fall = OwedFall(limit, max(its.level_w - its.end_w, 0.0) + beside_w, left_s)
             if is_steep(limit, view):
                 groups.append([fall])
             else:
                 gentle.append(fall)
         for falls in (*groups, gentle):
-            yield from zip((x.limit for x in falls), take_turns(falls, pace_w, step_s), strict=True)
+            for (limit, *_), room_w in zip(falls, take_turns(falls, pace_w, step_s), strict=True):
+                yield limit, max(room_w - lapsing_w[limit.identity], 0.0)
 
 
 def _least_w(limit: Limit, view: SiteSnapshot, paced_w: float) -> float:

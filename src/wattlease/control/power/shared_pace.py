@@ -11,7 +11,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import NEVER, Floats, excess
 from wattlease.control.limits import EARLY_S, Limit
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
@@ -57,6 +57,23 @@ def elsewhere_w(limit: Limit, falls: Iterable[OwedFall]) -> float:
     around = {limit.scope, limit.outer, WHOLE_SITE}
     apart = (x for x in falls if x.limit.scope not in around and x.limit.outer != limit.scope)
     return 0.0 if limit.scope == WHOLE_SITE else at_the_meter_w(apart)
+
+
+def lapsing_w(view: SiteSnapshot) -> Floats:
+    """By server: the most that a silent one falls as its lease ends."""
+    return excess(view.top_w - view.envelope.leaseless_w) * view.silent
+
+
+def lapsing_elsewhere_w(limit: Limit, within_s: float, view: SiteSnapshot) -> float:
+    """What silent servers outside its scope will take of the pace, as their leases end.
+
+    The part of the limit that is never planned for has room for those within the fault budget.
+    """
+    graces = view.envelope.server_table.graces
+    if graces is None or view.silent.sum() <= view.inventory.silent_budget:
+        return 0.0
+    ending = (graces.extra_s > 0) & (graces.extra_s <= within_s)
+    return float(lapsing_w(view)[ending & ~view.inventory.within(limit.scope)].sum())
 
 
 def take_turns(falls: list[OwedFall], pace_w: float, step_s: float) -> Iterator[float]:
@@ -105,7 +122,7 @@ class SparePace:
     def drop_w(self, after_s: float = 0.0) -> float:
         """The largest gentle drop that fits, if it is asked for `after_s` from now."""
         asked, room_w, begun_w = self._asked, NEVER, 0.0
-        if not self._falls:
+        if not ramp_limit.has_minute_limit(self._view.inventory.site):
             return room_w
         held = [x for x in self._falls if x.left_s <= 0]
         own = OwedFall(asked, 0.0, asked.due - self._view.now)
@@ -115,6 +132,7 @@ class SparePace:
             # What no longer fits before a deadline has fallen already.
             begun_w = max(begun_w, at_the_meter_w(falls[:count]) - paced_w)
             others_w = elsewhere_w(asked, falls[:count])
+            others_w += lapsing_elsewhere_w(asked, last.left_s, self._view)
             if last.left_s >= own.left_s and others_w > elsewhere_w(asked, held):
                 room_w = min(room_w, paced_w + begun_w - others_w)
         grown_w = self._owed(asked).fall_w - max(asked.baseline_w - asked.lowest_w, 0.0)

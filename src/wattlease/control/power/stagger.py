@@ -12,9 +12,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, excess, select
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess, select
 from wattlease.control.decisions import Decisions
 from wattlease.control.limits import Limit
+from wattlease.control.power.ceiling_keeper import SPARE_GRACE_S, CeilingKeeper
+from wattlease.control.power.shared_pace import lapsing_w
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.minute import bound_for_w
 from wattlease.control.servers.allocations import Allocations
@@ -41,17 +43,27 @@ class Stagger:
     """Whether a new term would cost no commitment any of its time."""
     _chosen_at: LeaseTime = LONG_AGO
 
-    def tick(self, view: SiteSnapshot, ahead: list[Limit]) -> None:
+    def __post_init__(self) -> None:
+        self.ceilings = CeilingKeeper(self.server_table, self.decisions)
+        self._unsent: Graces | None = None
+        """Those that wait for the log. They go out together, or two units would share a turn."""
+
+    def tick(self, view: SiteSnapshot, ahead: list[Limit], any_begun: bool) -> None:
         """`ahead` has the limits that will soon be due, the first due first."""
         graces, now = self.server_table.graces, view.now
-        if graces is None or now < self._chosen_at + EVERY_S:
+        if graces is None:
             return
-        self._chosen_at = now
-        fresh_w = self.book.minute.fresh_w if self.book.minute else 0.0
-        extra_s, taper_s = graces_for(view, graces, ahead, fresh_w)
-        if not graces.chosen or np.abs(extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
-            self.server_table.stagger(graces.replaced_by(extra_s, taper_s, now))
-        self._forget_former_grace(now)
+        self.ceilings.tick(view, graces, any_begun or bool(ahead))
+        if self._unsent is None and now >= self._chosen_at + EVERY_S:
+            self._chosen_at = now
+            fresh_w = self.book.minute.fresh_w if self.book.minute else 0.0
+            new = graces_for(view, graces, ahead, fresh_w)
+            if not graces.chosen or np.abs(new.extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
+                self._unsent = new
+            self._forget_former_grace(now)
+        if self._unsent and self.ceilings.allows_graces(self._unsent.extra_s, view):
+            self.server_table.stagger(graces.replaced_by(self._unsent, now))
+            self._unsent = None
 
     def _forget_former_grace(self, now: LeaseTime) -> None:
         """Once no lease from before this term can be left, the log need not allow for any."""
@@ -64,23 +76,23 @@ class Stagger:
                 self.decisions.decide(self, change, TAKER)
 
 
-def graces_for(
-    view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: float
-) -> tuple[Floats, Floats]:
-    """By server: its grace, and the part of that in which it tapers its cap.
+def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: float) -> Graces:
+    """Those to take the place of the `given` ones.
 
     The first `fresh_w` get none, since the fall is measured from the site's 10 s mean.
     """
     site, units = view.inventory.site, view.units
+    kept, held_s, left_s = _of_the_silent(view, given)
     extra_s: Floats
     if not ramp_limit.has_minute_limit(site):
         extra_s = taper_s = np.zeros(view.inventory.count)
     else:
         pace_w, order = ramp_limit.fall_pace_w_per_s(site), _queue(view, ahead)
         each_s = lapse_falls_w(view) / pace_w
-        # A new leader cannot know a silent server's grace, and takes its place for the best guess.
-        lapsing = np.flatnonzero(view.silent & given.chosen)
-        fixed = view.envelope.standing.heard[lapsing] + given.extra_s[lapsing] - view.now
+        fixed = left_s[lapsing := np.flatnonzero(kept)]
+        # The estimate of one that this leader has never heard is already at its safe cap.
+        unknown = kept & (view.envelope.standing.heard == LONG_AGO)
+        each_s = np.where(unknown, lapsing_w(view) / pace_w, each_s)
         fixed_s, each_s[lapsing] = each_s[lapsing], 0.0
         turn_s, ends_s = units.sum(each_s), np.empty(units.count)
         ends_s[order] = _around(excess(np.cumsum(turn_s[order]) - fresh_w / pace_w), fixed, fixed_s)
@@ -90,8 +102,23 @@ def graces_for(
         extra_s = excess(extra_s - units.spread(turn_s) * view.draws.capless)
         tapers = turn_s > view.ratings.cap_check_s
         taper_s = np.minimum(units.spread(turn_s * tapers), extra_s)
-    kept = view.silent & given.chosen
-    return np.where(kept, given.extra_s, extra_s), np.where(kept, given.taper_s, taper_s)
+    # Should a silent server get a lease after all, it keeps its turn, so its ceiling can come down.
+    extra_s = np.where(kept, left_s, extra_s)
+    taper_s = np.minimum(np.where(kept, given.taper_s, taper_s), extra_s)
+    return given._replace(extra_s=extra_s, taper_s=taper_s, held_s=np.where(kept, held_s, extra_s))
+
+
+def _of_the_silent(view: SiteSnapshot, given: Graces) -> tuple[Mask, Floats, Floats]:
+    """The silent servers whose turns are known, their graces, and what is left of those.
+
+    With no ceilings to go by, a new leader takes a server's place in the queue for the best guess.
+    """
+    table, heard = view.envelope.server_table, view.envelope.standing.heard
+    heard = np.where(heard > LONG_AGO, heard, table.since)
+    held_s = given.held_s if given.chosen else given.inherited_until(heard) - SPARE_GRACE_S - heard
+    most_s = given.extra_s if given.chosen else given.longest_s
+    known = given.chosen or table.inherited is not None
+    return view.silent & known, held_s, np.clip(heard + held_s - view.now, 0, most_s)
 
 
 def lapse_falls_w(view: SiteSnapshot) -> Floats:

@@ -45,10 +45,10 @@ class Envelope:
     """What the site meter shows beyond the servers."""
 
     def __post_init__(self) -> None:
-        standing, peak_w = self.standing, self.inventory.peak_w
-        self.top_run = standing.running | standing.doubted | standing.rising
+        standing = self.standing
+        self.top_run = standing.running | (standing.doubted & standing.former_run) | standing.rising
         granted_w = np.maximum(standing.cap_w, self.server_table.rise_cap_w)
-        self.top_cap_w = select(standing.doubted, peak_w, granted_w)
+        self.top_cap_w = np.maximum(standing.former_cap_w * standing.doubted, granted_w)
         self.copying = np.flatnonzero(self._may_copy())
         self.top_w = np.maximum(self.most_w(self.top_cap_w), self._unexplained_w())
         """The highest level that it has reported or may have been granted."""

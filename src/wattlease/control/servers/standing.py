@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, select
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.job_columns import FrozenAllocations, JobColumns
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
@@ -41,6 +42,9 @@ class Standing:
     """Its pause has taken longer than its job declared, and has to be made up for elsewhere."""
     doubted: Mask
     """Anything may run there, under any cap that an earlier leader could have granted."""
+    former_cap_w: Floats
+    former_run: Mask
+    """The most that an earlier leader could have granted it."""
     unclaimed: Mask
     """After a restore it has an instance that the log lacks, whose draw and pause are unknown."""
     rising: Mask
@@ -96,12 +100,14 @@ class Muster:
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | allocations.dead
         silent = ~responsive & ~off & ~allocations.asleep
+        former_cap_w, former_run = self._former_grants(silent & ~in_term)
+        running &= former_run | known
         return Standing(
             now=now,
             heard=heard,
             flags=flags,
             phase=phase,
-            cap_w=select(known, readings["cap_w"], self._inventory.peak_w),
+            cap_w=select(known, readings["cap_w"], former_cap_w),
             off=off,
             kept_off=self._kept_off(heard),
             responsive=responsive,
@@ -113,10 +119,25 @@ class Muster:
             paused_by=paused_by,
             overdue=overdue,
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known, has_job)),
+            former_cap_w=former_cap_w,
+            former_run=former_run,
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
-            grace_s=server_table.graces.extra_s if server_table.graces else None,
+            grace_s=server_table.graces.held_s if server_table.graces else None,
         )
+
+    def _former_grants(self, unheard: Mask) -> tuple[Floats, Mask]:
+        """Its peak, and the right to run, unless the log has a ceiling for its job's instance."""
+        ceilings, jobs, peak_w = (
+            self._server_table.inherited,
+            self._allocations,
+            self._inventory.peak_w,
+        )
+        if ceilings is None:
+            return peak_w, self._inventory.within(WHOLE_SITE)
+        held = unheard & (jobs.number > 0) & ~jobs.dead
+        held &= (ceilings.number == jobs.number) & (ceilings.token == jobs.token)
+        return select(held, np.minimum(ceilings.cap_w, peak_w), peak_w), ceilings.run | ~held
 
     def _pauses(self, pausing: Mask, responsive: Mask, now: LeaseTime) -> tuple[Floats, Mask]:
         """`paused_by` and `overdue`."""

@@ -4,6 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
+from wattlease.control.servers.ceilings import Ceilings
 from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import READING, ServerReadings
@@ -15,7 +16,14 @@ from wattlease.model.timing import LeaseTime
 
 
 class ServerTable:
-    def __init__(self, inventory: Inventory, term: int, now: LeaseTime, history: int = 0) -> None:
+    def __init__(
+        self,
+        inventory: Inventory,
+        term: int,
+        now: LeaseTime,
+        history: int = 0,
+        inherited: Ceilings | None = None,
+    ) -> None:
         self._inventory = inventory
         self._timing = inventory.site.timing
         self.term = term
@@ -48,7 +56,9 @@ class ServerTable:
         """The time of its last report that said that it renews its own lease."""
         self.shifts = Shifts(count, self._timing)
         longest_s = inventory.site.longest_grace_s
-        self.graces = Graces.inherited(count, longest_s, now) if longest_s else None
+        self.inherited = inherited
+        """The most that earlier leaders have granted, if the log says."""
+        self.graces = Graces.inherited(count, longest_s, inherited, now) if longest_s else None
         self.tasks: list[tuple[int, Task]] = []
         """By server: those that go out with the next orders."""
 

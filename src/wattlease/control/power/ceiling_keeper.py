@@ -1,0 +1,116 @@
+"""Keeping the logged `Ceilings` true and close, on a site with `ramp_mw_per_min`.
+
+A longer grace or a raise waits until the log allows it. Every few seconds the ceilings are brought
+down to what the servers may really hold. With no limit near and few servers silent, nothing would
+be shed for want of them, so the log then has none and nothing waits.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Ints
+from wattlease.control.decisions import Decisions
+from wattlease.control.plan.round import RoundPlan
+from wattlease.control.servers.ceilings import Ceilings
+from wattlease.control.servers.graces import Graces
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
+from wattlease.ledger.entries import CeilingsLifted, CeilingsSet
+from wattlease.ledger.memory import LoggedCeilings
+from wattlease.model.minute_ramp import MOST_GRACE_S
+
+RENEW_S = 5.0
+"""A successor counts what has fallen in this long as still there: at most 6% of the limit."""
+SPARE_GRACE_S = 2
+"""Graces waver with the jobs' draws. So much above them, a ceiling seldom has to be lifted."""
+
+
+class CeilingKeeper:
+    def __init__(self, server_table: ServerTable, decisions: Decisions) -> None:
+        self._server_table, self._decisions = server_table, decisions
+        self._allowed = server_table.inherited
+        """What both the log and any entry on its way there allow. None allows anything."""
+        self._wanted: Ceilings | None = None
+        """All that has been asked for since the ceilings were last brought down."""
+        self._logging, self._renewed_at = False, LONG_AGO
+
+    def tick(self, view: SiteSnapshot, graces: Graces, limit_is_near: bool) -> None:
+        allowed = self._allowed
+        if allowed and (self._server_table.rise_cap_w > allowed.cap_w).any():
+            raise ValueError("a raise is higher than the log allows")
+        needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
+        if self._logging or view.now < self._renewed_at + RENEW_S:
+            return
+        if needed and not view.allocations.maintenance:
+            self._set(self._present(view, graces), view)
+            self._wanted, self._renewed_at = None, view.now
+        elif allowed:
+            self._log(CeilingsSet(None), None)
+
+    def allows_graces(self, extra_s: Floats, view: SiteSnapshot) -> bool:
+        """If not, it has the log asked."""
+        if self._allowed is None or (extra_s <= self._allowed.grace_s).all():
+            return True
+        self._ask_for(_nothing(view)._replace(grace_s=_with_spare_s(extra_s)), view)
+        return False
+
+    def within(self, planned: RoundPlan, view: SiteSnapshot) -> RoundPlan:
+        """The plan, less the raises that the log has yet to allow. A later round makes those."""
+        raises, allowed = planned.rises.raises, self._allowed
+        if allowed is None or not len(raises.servers):
+            return planned
+        wanted = _nothing(view)
+        wanted.cap_w[raises.servers], wanted.run[raises.servers] = np.ceil(raises.cap_w), True
+        self._ask_for(wanted, view)
+        # They are in their order of worth, so none may take the room of one that waits.
+        rows = view.units.row[raises.servers]
+        waits = np.logical_or.accumulate(np.isin(rows, rows[wanted.above(allowed)[raises.servers]]))
+        return replace(planned, rises=planned.rises._replace(raises=raises[~waits]))
+
+    def _present(self, view: SiteSnapshot, graces: Graces) -> Ceilings:
+        """A cap that has failed is no ceiling, and a successor would not know that it has."""
+        timing, allocations = view.inventory.site.timing, view.allocations
+        left_s = view.lapse_at - timing.lease_s - timing.guard_s - view.now
+        grace_s = _with_spare_s(np.maximum(left_s, graces.extra_s))
+        rise_cap_w = self._server_table.rise_cap_w
+        cap_w = np.maximum(view.top_cap_w, rise_cap_w)
+        cap_w = np.where(view.draws.capless | view.inventory.shadow, view.inventory.peak_w, cap_w)
+        run = view.top_run | (rise_cap_w > 0) | ~allocations.pausable | view.inventory.shadow
+        unheard_s = _with_spare_s(np.clip(view.now - view.envelope.standing.heard, 1, MOST_GRACE_S))
+        instances = allocations.number, allocations.token
+        present = Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances)
+        return present.combined(self._wanted or present, np.maximum)
+
+    def _ask_for(self, wanted: Ceilings, view: SiteSnapshot) -> None:
+        self._wanted = wanted.combined(self._wanted or wanted, np.maximum)
+        if self._logging or (allowed := self._allowed) is None:
+            return
+        if len(servers := np.flatnonzero(wanted.above(allowed))):
+            lifted = allowed.combined(wanted, np.maximum)
+            self._log(CeilingsLifted(*lifted.lift(servers)), lifted)
+
+    def _set(self, ceilings: Ceilings, view: SiteSnapshot) -> None:
+        site, history = view.allocations.inventory.site.digest, self._server_table.history
+        self._log(CeilingsSet(LoggedCeilings(site, history, ceilings.packed())), ceilings)
+
+    def _log(self, entry: CeilingsSet | CeilingsLifted, ceilings: Ceilings | None) -> None:
+        before = self._allowed
+
+        def settle(allowed: Ceilings | None) -> None:
+            self._allowed, self._logging = allowed, False
+
+        both = before and ceilings and before.combined(ceilings, np.minimum)
+        self._allowed, self._logging = both or before or ceilings, True
+        self._decisions.append(entry, "", lambda: settle(ceilings), lambda: settle(before))
+
+
+def _nothing(view: SiteSnapshot) -> Ceilings:
+    """Ceilings that allow nothing, for the present instances."""
+    count, jobs = view.inventory.count, view.allocations
+    none = np.zeros(count, np.uint16), np.zeros(count, np.float32), np.zeros(count, bool)
+    return Ceilings(*none, np.zeros(count, np.uint16), jobs.number, jobs.token)
+
+
+def _with_spare_s(grace_s: Floats) -> Ints:
+    return (np.ceil(grace_s) + SPARE_GRACE_S * (grace_s > 0)).astype(np.uint16)

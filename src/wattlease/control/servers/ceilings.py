@@ -1,0 +1,72 @@
+"""The most that any leader has granted each server, as the log has it.
+
+A new leader that cannot hear a server would count it at its peak, with the longest grace. Under
+`ramp_mw_per_min` it would then shed the others to make up for power that is not there, and so fall
+too fast. `power/ceiling_keeper.py` logs these ceilings before anything above them is granted, so
+that the next leader can count on them.
+"""
+
+import zlib
+from typing import NamedTuple
+
+import numpy as np
+
+from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.frozen import freeze
+from wattlease.ledger.memory import LoggedCeilings
+
+_TYPES = [np.dtype(name) for name in ("<u2", "<f4", "?", "<u2", "<u4", "<u4")]
+"""Of the columns, in the order in which they are packed."""
+_SERVER = np.dtype("<u4")
+
+
+class Ceilings(NamedTuple):
+    """By server. No clock comes into them, so no two controllers' clocks need to agree."""
+
+    grace_s: Ints
+    """Whenever the leader is lost, no lease has more than this left of its grace."""
+    cap_w: Floats
+    run: Mask
+    unheard_s: Ints
+    """For how long it had not been heard when `grace_s` was last brought down."""
+    number: Ints
+    token: Ints
+    """With `number`: the job's instance for which `cap_w` and `run` hold."""
+
+    @classmethod
+    def logged(cls, logged: LoggedCeilings | None, site: bytes, history: int) -> "Ceilings | None":
+        """Those of a restored log may be out of date, and another inventory has other servers."""
+        if logged is None or (logged.site, logged.history) != (site, history):
+            return None
+        ceilings = cls._unpacked(logged.table)
+        for servers, rows in logged.lifts:
+            for column, lifted in zip(ceilings, cls._unpacked(rows), strict=True):
+                column[np.frombuffer(servers, _SERVER)] = lifted
+        return freeze(ceilings)
+
+    @classmethod
+    def _unpacked(cls, packed: bytes) -> "Ceilings":
+        data, sizes = zlib.decompress(packed), np.cumsum([0, *(x.itemsize for x in _TYPES)])
+        count = len(data) // int(sizes[-1])
+        places = zip(_TYPES, (sizes[:-1] * count).tolist(), strict=True)
+        return cls._make(np.frombuffer(data, kind, count, at).copy() for kind, at in places)
+
+    def packed(self, servers: Ints | slice = slice(None)) -> bytes:
+        columns = (x[servers].astype(kind).tobytes() for x, kind in zip(self, _TYPES, strict=True))
+        return zlib.compress(b"".join(columns), level=1)
+
+    def lift(self, servers: Ints) -> tuple[bytes, bytes]:
+        """These servers' ceilings, as `LoggedCeilings.lifts` keeps them."""
+        return servers.astype(_SERVER).tobytes(), self.packed(servers)
+
+    def above(self, other: "Ceilings") -> Mask:
+        """The servers that these allow more than the other ceilings do."""
+        return (self.grace_s > other.grace_s) | (self.cap_w > other.cap_w) | (self.run & ~other.run)
+
+    def combined(self, other: "Ceilings", choose: np.ufunc) -> "Ceilings":
+        """With `np.maximum` or `np.minimum`. The result is for the instances of these."""
+        return self._replace(
+            grace_s=choose(self.grace_s, other.grace_s),
+            cap_w=choose(self.cap_w, other.cap_w),
+            run=choose(self.run, other.run),
+        )
