@@ -12,6 +12,7 @@ from tests.control.power.test_minute_ramp import (
     silence_hall,
 )
 from wattlease.control.servers.ceilings import Ceilings
+from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
@@ -67,3 +68,18 @@ def test_no_server_is_ever_above_the_log_and_a_free_site_logs_nothing():
     assert live.power_mw() > 0.11
     live.wait(20)
     assert logged_ceilings(live) is None
+
+
+@pytest.mark.parametrize("pause", ["freeze", "default"])
+def test_the_log_counts_no_fall_that_is_under_way_and_no_slices(pause):
+    live = gentle_site(jobs=(JobGroup("work", 20, pause=pause),))
+    live.event("first", 10, drop_mw=0.002)
+    live.wait(4.5)  # So the next fall comes just before the ceilings are renewed.
+    live.event("deep", 5, drop_mw=0.05)
+    for _ in range(150):
+        live.wait(0.1)
+        ceilings, view = logged_ceilings(live), live.leader.view()
+        most_w = np.where(ceilings.run, ceilings.cap_w, view.inventory.idle_w)
+        assert (live.cluster.plant.draws() <= 1.02 * most_w).all()
+    assert not view.running.all()
+    assert ceilings.run.all() == (pause == "default")

@@ -20,6 +20,7 @@ from wattlease.ledger.entries import CeilingsLifted, CeilingsSet
 from wattlease.ledger.memory import LoggedCeilings
 from wattlease.model.minute_ramp import MOST_GRACE_S
 
+FIRST_FORMAT = 5
 RENEW_S = 5.0
 """A successor counts what has fallen in this long as still there: at most 6% of the limit."""
 SPARE_GRACE_S = 2
@@ -33,6 +34,8 @@ class CeilingKeeper:
         """What both the log and any entry on its way there allow. None allows anything."""
         self._wanted: Ceilings | None = None
         """All that has been asked for since the ceilings were last brought down."""
+        self._granted: Ceilings | None = None
+        """What the servers held at that time."""
         self._logging, self._renewed_at = False, LONG_AGO
 
     def tick(self, view: SiteSnapshot, graces: Graces, limit_is_near: bool) -> None:
@@ -42,10 +45,16 @@ class CeilingKeeper:
         needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
         if self._logging or view.now < self._renewed_at + RENEW_S:
             return
-        if needed and not view.allocations.maintenance:
-            self._set(self._present(view, graces), view)
-            self._wanted, self._renewed_at = None, view.now
+        if (
+            needed
+            and not view.allocations.maintenance
+            and self._server_table.format >= FIRST_FORMAT
+        ):
+            present = self._present(view, graces)
+            self._set(self._settled(present, view), view)
+            self._granted, self._wanted, self._renewed_at = present, None, view.now
         elif allowed:
+            self._granted = None
             self._log(CeilingsSet(None), None)
 
     def allows_graces(self, extra_s: Floats, view: SiteSnapshot) -> bool:
@@ -68,19 +77,33 @@ class CeilingKeeper:
         waits = np.logical_or.accumulate(np.isin(rows, rows[wanted.above(allowed)[raises.servers]]))
         return replace(planned, rises=planned.rises._replace(raises=raises[~waits]))
 
+    def _settled(self, present: Ceilings, view: SiteSnapshot) -> Ceilings:
+        """A successor could not tell that a server's power is still on its way down."""
+        falling = view.changed_at > view.now - view.ratings.cap_check_s
+        falling &= view.envelope.standing.heard > LONG_AGO
+        had = self._granted if view.ratings.cap_check_s <= RENEW_S else None
+        had_w, ran = (had.cap_w, had.run) if had else (np.ceil(view.inventory.peak_w), falling)
+        cap_w = np.maximum(present.cap_w, had_w * falling)
+        settled = present._replace(cap_w=cap_w, run=present.run | (ran & falling))
+        return settled.combined(self._wanted or settled, np.maximum)
+
     def _present(self, view: SiteSnapshot, graces: Graces) -> Ceilings:
-        """A cap that has failed is no ceiling, and a successor would not know that it has."""
+        """A successor would not know that a cap has failed, or where slices have been shifted.
+
+        So a failed cap is no ceiling, and a sliced server counts as running.
+        """
         timing, allocations = view.inventory.site.timing, view.allocations
+        uncapped = view.draws.capless | view.inventory.shadow
         left_s = view.lapse_at - timing.lease_s - timing.guard_s - view.now
-        grace_s = _with_spare_s(np.maximum(left_s, graces.extra_s))
+        left_s = np.where(uncapped, graces.longest_s, left_s)
+        grace_s = _with_spare_s(np.clip(left_s, graces.extra_s, graces.longest_s))
         rise_cap_w = self._server_table.rise_cap_w
-        cap_w = np.maximum(view.top_cap_w, rise_cap_w)
-        cap_w = np.where(view.draws.capless | view.inventory.shadow, view.inventory.peak_w, cap_w)
+        cap_w = np.maximum(np.where(uncapped, view.inventory.peak_w, view.top_cap_w), rise_cap_w)
         run = view.top_run | (rise_cap_w > 0) | ~allocations.pausable | view.inventory.shadow
+        run |= allocations.duty > 0
         unheard_s = _with_spare_s(np.clip(view.now - view.envelope.standing.heard, 1, MOST_GRACE_S))
         instances = allocations.number, allocations.token
-        present = Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances)
-        return present.combined(self._wanted or present, np.maximum)
+        return Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances)
 
     def _ask_for(self, wanted: Ceilings, view: SiteSnapshot) -> None:
         self._wanted = wanted.combined(self._wanted or wanted, np.maximum)
