@@ -107,7 +107,7 @@ That has a price. These runs have 20 simulated servers, half of them cut off, an
 | after the request, and then a failover | 1.06, 0.59 | 0.86, **1.27** |
 
 A new leader cannot tell leases that are ending from those that ended long ago. If it waits for them,
-it misses an event that was accepted without them. So it goes on, and the last two rows are a known issue.
+it misses an event that was accepted without them. So it went on, until [the log had ceilings](ceilings.md).
 
 Three conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`.
 
