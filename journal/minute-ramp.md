@@ -109,12 +109,11 @@ That has a price. These runs have 20 simulated servers, half of them cut off, an
 A new leader cannot tell leases that are ending from those that ended long ago. If it waits for them,
 it misses an event that was accepted without them. So it went on, until [the log had ceilings](ceilings.md).
 
-Three conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`.
+Two conflicts remain, and there the target wins. A sweep counts them apart, as `steep requests`. A third, events that are steep only together, was mended by [taking turns](shared-pace.md).
 
 | conflict | example | why it stays |
 | --- | --- | --- |
 | An event is over-delivered. | 21 servers with slow caps gave 216% of a drop. With no limit they give 182%. | Cover comes in whole servers. To shed less would risk the target. |
-| Events are steep only together. | Three halls each had just enough time. | To refuse the third, while a steeper one would be accepted, helps nobody. |
 | A request is shed for and then refused. | The leader died, and the deadline passed. | An urgent event has to be shed before it is promised. |
 
 ## Results
