@@ -39,6 +39,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## The whole
 
 - [fleet](fleet.md): one promise across many sites: holds that never change, cover, and the five rules.
+- [fleet-offers](fleet-offers.md): why a fleet's offer counts only present members, fresh quotes and logged holds.
 - [fleet-evidence](fleet-evidence.md): eras of a calendar, and the load at a start, for a site that its fleet could not see.
 - [shadow-mode](shadow-mode.md): a server with no cap under its peak, and why switching on takes two entries.
 - [maintenance](maintenance.md): agents renew their own leases, and nothing is promised until all have heard the end.

@@ -127,7 +127,7 @@ class FleetAnswers:
         if logged and self._clock.calendar(now) >= logged.end:
             event.target_w, event.feasible_w, event.reason = None, 0.0, OVER_MEANWHILE
         elif talks and event.target_w is not None:
-            if (outcome := talks.advance(now)) is None:
+            if (outcome := talks.answer(now)) is None:
                 return None
             if isinstance(outcome, Impasse):
                 left_s = talks.window.due_s - self._clock.seconds(now)

@@ -140,6 +140,10 @@ class SiteContact:
         """It is kept for a moment, since a refusal's offer is often taken at once."""
         self._quote = now, left_s, quote
 
+    def forget_quote(self) -> None:
+        """Its floors are newer."""
+        self._quote = None
+
     def holds(self, event: str, hold: ShareHold) -> bool:
         return event in self.shares and hold.id in self.shares[event].held
 

@@ -7,14 +7,19 @@ Accepting an event, amending it, giving cover back and moving shares are all thi
 3. If a site refuses or is slow, split again without it.
 4. If no split fits, ask the sites for fresh floors. If none fits those, use up the slack that
    they keep in their offers, as a site does when its own offer is taken. Then give up.
+
+A client that is refused gets an offer, and takes it with a new request. So an offer counts only
+what that request would find: the sites that it would be for, their fresh quotes, and logged holds.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
 
 from wattlease.fleet.contact import ShareWindow, SiteContact
+from wattlease.fleet.quotes import FreshQuotes
 from wattlease.fleet.shares import ShareKeeper, as_sent
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
@@ -75,6 +80,21 @@ class ShareTalks:
         self._slow: set[str] = set()
         self._quotes: dict[str, ShareQuote | None] | None = None
         """By site, once they have been asked for. None for one that is still to come."""
+        self._is_new = event not in sites.ledger.state.events
+        self._fresh = FreshQuotes(sites, window, self._is_new, now)
+
+    def answer(self, now: LeaseTime) -> Choice | Impasse | None:
+        """As `advance`, but for a client: an impasse is an offer that can be taken."""
+        outcome = self.advance(now)
+        if isinstance(outcome, dict) or (outcome and outcome.least_w is None):
+            return outcome
+        if outcome is None and self._quotes is None and now < self._began_at + SLOW_S:
+            return None  # No refusal is in sight, and a quote would hold job starts back.
+        able = self._able(now)
+        self._fresh.renew(able, now)
+        if outcome is None or any(self._awaits_renewal(it.name, now) for it in able):
+            return None
+        return self._impasse(self.firm_bids(now), now)
 
     def advance(self, now: LeaseTime) -> Choice | Impasse | None:
         """Call it after every answer, and as time passes. None means that it goes on."""
@@ -98,10 +118,22 @@ class ShareTalks:
             return None
         return self.impasse(now)
 
-    def impasse(self, now: LeaseTime) -> Impasse:
+    def impasse(self, now: LeaseTime, silent: Container[str] = ()) -> Impasse:
         """How far the sites could go, by what is known of them now."""
-        bids = self.bids(now)
-        return Impasse(least_w(bids), self._limited_by(bids, now))
+        bids = zip(self.stakes, self.bids(now), strict=True)
+        return self._impasse(
+            {site: self._fixed(site, None) if site in silent else bid for site, bid in bids}, now
+        )
+
+    def _impasse(self, bids: dict[str, Bid], now: LeaseTime) -> Impasse:
+        if not bids:
+            return Impasse(None, "every site has left the fleet")
+        return Impasse(least_w(bids.values()), self._limited_by(bids, now))
+
+    def firm_bids(self, now: LeaseTime) -> dict[str, Bid]:
+        """What a new request would find. The holds that were made here will be released by then."""
+        sites = set(self._sites.ledger.members if self._is_new else self.stakes)
+        return {site: self._firm_bid(site, now) for site in self.stakes if site in sites}
 
     def bids(self, now: LeaseTime, stretch: float = 0.0) -> list[Bid]:
         return [self._bid(site, now, stretch) for site in self.stakes]
@@ -220,26 +252,45 @@ class ShareTalks:
         return quote
 
     def _bid(self, site: str, now: LeaseTime, stretch: float) -> Bid:
-        contact, best, peak_w = (
-            self._sites.contacts.get(site),
-            self._best(site, now),
-            self.peak_w(site),
-        )
-        fixed = _as_held(best) if best else Bid(peak_w, peak_w)
-        if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
+        best = self._best(site, now)
+        fixed = self._fixed(site, best)
+        if (contact := self._bidder(site, now)) is None:
             return fixed
-        if self.event in contact.shares and contact.shares[self.event].withdrawn:
-            return fixed
-        if self._keeper.is_from_lost_log(self.event, contact):
-            return fixed
-        asked, quote = self._asked.get(site, ()), self._floor(contact, now)
-        has_refused = any(hold.id in contact.refused for hold in asked)
+        quote, has_refused = self._floor(contact, now), self._has_refused(contact)
         floor_w = quote.floor_w - (0.0 if has_refused else stretch * quote.slack_w)
         if floor_w >= fixed.floor_w and (has_refused or best is None):
             return fixed
-        bid = contact.bid(
-            self.window, min(floor_w, fixed.floor_w), peak_w, self._clock.seconds(now)
-        )
+        return self._down_to(min(floor_w, fixed.floor_w), contact, now)
+
+    def _firm_bid(self, site: str, now: LeaseTime) -> Bid:
+        made_here = {hold.id for hold in self._asked.get(site, ())}
+        logged = next((it for it in self._held(site, now) if it.id not in made_here), None)
+        fixed, quote = self._fixed(site, logged), self._fresh.of(site, now)
+        if quote is None or (contact := self._bidder(site, now)) is None:
+            return fixed
+        floor_w = max(quote.floor_w, self._floor(contact, now).floor_w)
+        if floor_w >= fixed.floor_w and (self._has_refused(contact) or logged is None):
+            return fixed
+        return self._down_to(min(floor_w, fixed.floor_w), contact, now)
+
+    def _has_refused(self, contact: SiteContact) -> bool:
+        return any(hold.id in contact.refused for hold in self._asked.get(contact.name, ()))
+
+    def _fixed(self, site: str, hold: ShareHold | None) -> Bid:
+        return _as_held(hold) if hold else Bid(self.peak_w(site), self.peak_w(site))
+
+    def _bidder(self, site: str, now: LeaseTime) -> SiteContact | None:
+        """The site's contact, if it could be asked for another hold."""
+        contact = self._sites.contacts.get(site)
+        if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
+            return None
+        if self.event in contact.shares and contact.shares[self.event].withdrawn:
+            return None
+        return None if self._keeper.is_from_lost_log(self.event, contact) else contact
+
+    def _down_to(self, floor_w: float, contact: SiteContact, now: LeaseTime) -> Bid:
+        asked, peak_w = self._asked.get(contact.name, ()), self.peak_w(contact.name)
+        bid = contact.bid(self.window, floor_w, peak_w, self._clock.seconds(now))
         # It was expected to shed before it answered, and has not.
         unconfirmed_w = (
             contact.safe_w(self.event, it) for it in asked if contact.holds(self.event, it)
@@ -291,12 +342,22 @@ class ShareTalks:
         self._asked_at[site] = now
         return hold
 
+    def _able(self, now: LeaseTime) -> list[SiteContact]:
+        return [
+            it for it in self._contacts() if it.takes_shares(now) and not self._owes_answer(it.name)
+        ]
+
+    def _awaits_renewal(self, site: str, now: LeaseTime) -> bool:
+        """The wait takes at most half of the time that was left."""
+        if self._fresh.of(site, now) or now >= self._began_at + LONGEST_S:
+            return False
+        left_s = self.window.due_s - self._clock.seconds(now)
+        return self._fresh.owed_s(site, now) < min(SILENT_S, left_s)
+
     def _ask_for_quotes(self, now: LeaseTime) -> bool:
         if self._quotes is not None:
             return False
-        able = [
-            it for it in self._contacts() if it.takes_shares(now) and not self._owes_answer(it.name)
-        ]
+        able = self._able(now)
         self._quotes = {contact.name: None for contact in able}
         for contact in able:
             self._asked_at[contact.name] = now
@@ -309,7 +370,7 @@ class ShareTalks:
         self._sites.ask(request, ShareQuote, partial(self._quoted, contact), now)
 
     def _quoted(self, contact: SiteContact, quote: ShareQuote, now: LeaseTime) -> None:
-        contact.hear_quote(quote, self._left_s, now)
+        self._fresh.hear(contact, quote, now)
         self._quotes = (self._quotes or {}) | {contact.name: quote}
 
     def _ask_again(self, now: LeaseTime) -> None:
@@ -322,8 +383,7 @@ class ShareTalks:
             elif self._owes_answer(contact.name):
                 self._keeper.send(self.event, contact, now)
 
-    def _limited_by(self, bids: list[Bid], now: LeaseTime) -> str:
-        by_site = dict(zip(self.stakes, bids, strict=True))
+    def _limited_by(self, by_site: dict[str, Bid], now: LeaseTime) -> str:
         causes = []
         if at_peak := [site for site, bid in by_site.items() if bid.floor_w >= self.peak_w(site)]:
             more = f" and {len(at_peak) - NAMED_SITES} more" if len(at_peak) > NAMED_SITES else ""
@@ -334,7 +394,7 @@ class ShareTalks:
         exposed = max(by_site, key=lambda site: by_site[site].safe_w - by_site[site].floor_w)
         if by_site[exposed].safe_w > by_site[exposed].floor_w:
             causes.append(f"the others cover for {exposed} losing its controllers")
-        able = [it for it in self._contacts() if it.takes_shares(now)]
+        able = [it for it in self._contacts() if it.name in by_site and it.takes_shares(now)]
         if largest := max(able, key=lambda it: self.peak_w(it.name), default=None):
             causes.append(f"at {largest.name}, {self._floor(largest, now).limited_by}")
         return "; ".join(causes)

@@ -1,9 +1,9 @@
 """A fleet's baseline, its standing offer, and previews of an event."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
-from wattlease.fleet.contact import ShareWindow
+from wattlease.fleet.contact import ShareWindow, SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.negotiation import SILENT_S, Impasse, ShareTalks
 from wattlease.fleet.shares import LONGEST_HOLD_S
@@ -79,7 +79,7 @@ class FleetOffers:
         """
         if event.request.baseline_mw or event.revision:
             return 0.0
-        contacts = filter(None, map(self._sites.contacts.get, stakes))
+        contacts = (self._sites.contacts[it] for it in self._sites.ledger.members if it in stakes)
         load_w = sum(it.facts.baseline_w - it.facts.fallen_w for it in contacts if it.facts)
         return max(event.baseline_w - (event.fallen_w or 0.0) - load_w, 0.0)
 
@@ -92,11 +92,15 @@ class FleetOffers:
         awaited = {contact.name for contact in asked}
 
         def answer(at: LeaseTime) -> views.Offer | None:
-            return None if awaited and at < now + SILENT_S else self._standing(None, at)
+            return None if awaited and at < now + SILENT_S else self._standing(None, at, awaited)
+
+        def heard(contact: SiteContact) -> None:
+            contact.forget_quote()
+            awaited.discard(contact.name)
 
         self._wait(answer, reply)
         for contact in asked:
-            self._sites.poll(contact, now, partial(awaited.discard, contact.name))
+            self._sites.poll(contact, now, partial(heard, contact))
 
     def preview(self, request: api.EventRequest, reply: Reply, now: LeaseTime) -> None:
         event, stakes = self.draft(request, "", now)
@@ -123,12 +127,15 @@ class FleetOffers:
             raise ProblemError("unavailable", f"{MOST_UNDER_WAY} offers are already being made")
         self._waiting.append((make, reply))
 
-    def _standing(self, hall: str | None, now: LeaseTime) -> views.Offer:
+    def _standing(
+        self, hall: str | None, now: LeaseTime, silent: Container[str] = ()
+    ) -> views.Offer:
         offer = views.Offer(None, 0.0, [])
         for deadline_s in views.OFFER_DEADLINES_S:
             request = api.EventRequest("", deadline_s, offer.hold_s, drop_mw=1.0, hall=hall)
             event, stakes = self.draft(request, "", now)
-            impasse = self._deals.talks("", stakes, window_of(event), 0.0, now).impasse(now)
+            talks = self._deals.talks("", stakes, window_of(event), 0.0, now)
+            impasse = talks.impasse(now, silent)
             offer.baseline_mw = event.baseline_w / 1e6
             offer.firm.append(views.Firm(deadline_s, feasible_w(event, impasse) / 1e6, impasse.why))
         return offer
@@ -136,11 +143,13 @@ class FleetOffers:
     def _previewed(
         self, event: EventRecord, talks: ShareTalks, now: LeaseTime
     ) -> views.Preview | None:
-        if not isinstance(impasse := talks.advance(now), Impasse):
+        if not isinstance(impasse := talks.answer(now), Impasse):
             return None
-        market = SiteMarket(talks.bids(now))
-        limits_w = None if impasse.least_w is None else market.cheapest(event.owed_w)
+        bids = list(talks.firm_bids(now).values())
+        market = None if impasse.least_w is None else SiteMarket(bids)
+        limits_w = market.cheapest(event.owed_w) if market else None
         work = sum(it.terms.work for it in self._sites.contacts.values() if it.outlook)
-        lost = min(market.cost(limits_w) / work, 1.0) if limits_w and work else 0.0
-        megawatts = event.baseline_w / 1e6, event.owed_w / 1e6, feasible_w(event, impasse) / 1e6
+        lost = min(market.cost(limits_w) / work, 1.0) if market and limits_w and work else 0.0
+        drop_w = max(feasible_w(event, impasse) - self.fallen_since_w(event, talks.stakes), 0.0)
+        megawatts = event.baseline_w / 1e6, event.owed_w / 1e6, drop_w / 1e6
         return views.Preview(limits_w is not None, *megawatts, impasse.why, 0, 0, 0, 0, lost)
