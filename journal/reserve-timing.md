@@ -99,6 +99,10 @@ These ran the leader on arrays in place of 12,000 servers, on four seeds. The ar
 Holding swings first takes the site lower, and 3 MW is too short a climb to earn that back.
 On real processes, before the last two that were kept, `called` peaked at 117.9% and settled at 106.2% (seed 82012).
 
+A firing on 12 simulated servers that was delivered then read `unknown`. To make room for a raise, the governor had lowered the caps of eight sliced servers, and the bound counts such a server as running for 2 s.
+Now a firing that is met leaves those caps alone, and takes the room for its raises from other servers. One that is short still lowers them, and so does cover for faults.
+With that the verdict is `kept`, and 48 runs of `--reserves` from seed 52300000 had no violation. Its cost in throughput was not measured. A tighter bound would serve events too, but is not built.
+
 ## A call in the last moment
 
 In `simulate --mandatory-limits --seed 43070026` a call was sent 28 ms before its period ended. It went to a controller that was cut off, and the client's next try, 0.1 s later, was refused.
