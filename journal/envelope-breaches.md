@@ -117,3 +117,21 @@ A parking that waited behind repairs (3026214) has [since been mended](store-rep
 | 3043529 | `kept` past the budget, with power 6.4% over. Not traced. |
 | 3022834 | A raise that was ignored three times leaves the agent's mean low after the cap has recovered. |
 | 3040532, 3043444, 3043473, 3043637, 3044726 | The envelope, by 0.1 to 5%. Not traced. |
+
+## Three causes behind four stored plans
+
+**A resume that was taken back (51050085): the check was wrong.** A firing ended, twelve servers were resumed, and the next firing paused them 46 ms later. Power peaked between two looks.
+The check holds such a moment to the higher of the two looks, and adds to the first what the leader then raised. But it found the raises by comparing the looks, so it missed one that was over by the second.
+A test that looks every 2 ms shows that the leader's bound holds at every step of such a resume. The check now also takes the resumes that were sent, and allows those servers their granted level.
+
+**A save whose reports were lost (45020180).** A server was told to save, did so, and went unheard for 2.3 s, which is too short to count as silent. The bound had a write only once it was reported, and the manual allows 0.6 s for that.
+
+| option | result |
+| --- | --- |
+| Count a write from its order | The ramp's book has charged it already, so every save would count twice. Reasoned, not built |
+| Make a save an urgent order, so that its server is silent after 0.54 s | One lost report would abandon a checkpoint, and a silent server counts no write either. Reasoned, not built |
+| **Count a write once its answer is overdue** | It costs `checkpoint_w` on those servers alone, until they are heard |
+
+**Load that had not gone (45000102, 51050185).** In both, jobs drew about 20% more than declared, every agent restarted during an event, and then the leader changed. So only the logged table of loads knew the jobs' draw.
+The new leader raised their caps to the declared draw, took such a cap to hold nothing back, and let the capped readings pull the table down. Worse hardware, which the second plan has, played no part.
+A cap now counts as loose only if it is over the table's own figure too, less 2% for noise. The error made a later drop give more than it owed.

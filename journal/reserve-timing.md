@@ -108,11 +108,6 @@ With that the verdict is `kept`, and 48 runs of `--reserves` from seed 52300000 
 In `simulate --mandatory-limits --seed 43070026` a call was sent 28 ms before its period ended. It went to a controller that was cut off, and the client's next try, 0.1 s later, was refused.
 A call could carry its sender's time, but plain clients send none, and the relays would still need the old ladder. So calls are taken for 1 s more, and relays keep the arm for that long. A fall in frequency gets no such second.
 
-## Two runs that still fail
+## Two runs that failed
 
-Both failed before sliced servers' caps were left alone, and neither is mended.
-
-| seed of `--reserves` | what the trace shows |
-| --- | --- |
-| 51050085 | Twelve servers were resumed at 60.590 s and paused again at 60.636 s, with a relay frozen since 59.7 s. At 60.79 s the site was found 1.9 kW over its bound. A guess, which is untested, is that the bound or its check misses a rise that is ordered and withdrawn so quickly. |
-| 51050185 | No reserve was accepted. An event's scope counted 146 W as gone, which is the same finding as in the standing limit's plan 45000102. |
+Seeds 51050085 and 51050185 of `--reserves` had [causes that lie outside reserves](envelope-breaches.md#three-causes-behind-four-stored-plans).

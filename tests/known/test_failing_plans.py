@@ -2,7 +2,7 @@
 
 To replay one, from the project's root:
 
-    xz -dc tests/known/plans/reserves-45020180.json.xz >plan.json
+    xz -dc tests/known/plans/MODE-SEED.json.xz >plan.json
     wattlease simulate --plan plan.json --trace
 """
 

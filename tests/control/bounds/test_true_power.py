@@ -6,9 +6,11 @@ import pytest
 from tests.control.jobs.test_shared_servers import amendment, shared_site
 from tests.control.live import LiveSite
 from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
+from tests.lab.backends.simulated.sites import WORK
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
+from wattlease.model import api
 from wattlease.model.slices import PERIOD_S
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
 
@@ -123,3 +125,45 @@ def test_a_server_that_was_raised_and_lapsed_while_silent_is_seen_to_be_falling(
     live.wait(8)
     assert live.snapshot().silent[0]
     assert level_after_a_report_w(5800) >= 0.99 * 5800
+
+
+def test_a_save_is_in_the_bound_though_the_reports_of_it_are_lost():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, checkpoint_gb=500),))
+    job, relays = live.cluster.genesis.running[0].id, live.cluster.site.relays
+    [name] = live.leader.ledger.job_named[job].servers
+    server, heard = live.cluster.site.index_of[name], live.leader.server_table.readings["heard"]
+    before = heard[server]
+    while heard[server] == before:
+        live.wait(0.02)
+    live.cluster.network.blocked.update((name, relay.name) for relay in relays)
+    live.send(api.CheckpointJob(job))
+    live.wait(0.9)
+    level_w = confirmed(view := live.snapshot(), view.now).terms.level_w[server]
+    assert view.responsive[server]
+    assert 1.01 * level_w >= live.cluster.plant.draws()[server] > 1.05 * WORK.busy_w
+
+    live.cluster.network.blocked.clear()
+    while live.cluster.plant.physics.moving[server]:
+        live.wait(0.1)
+    live.wait(1.5)
+    assert live.snapshot().top_w[server] < 1.02 * WORK.busy_w
+
+
+def test_a_resume_that_is_soon_taken_back_is_in_the_bound_throughout():
+    live = LiveSite(20)
+    live.take_offer("e", 2)
+    live.wait(6)
+    table, clock = live.leader.server_table, live.cluster.leader().clock
+    paused = np.flatnonzero(~live.snapshot().running)
+    samples, most_w = live.cluster.samples, 0
+    before_w = samples[-1].site_w
+    table.order_raise(paused, table.cap_w[paused], clock.read())
+    for _ in range(400):
+        view, count = live.snapshot(), len(samples)
+        if samples[-1].site_w > 1.1 * before_w and table.run[paused].any():
+            table.order(paused, table.cap_w[paused], np.zeros(len(paused), bool), clock.read())
+        live.wait(0.002)
+        if len(samples) > count:  # The plant moves in steps, and is out of date between them.
+            most_w = max(most_w, samples[-1].site_w)
+            assert confirmed(view, view.now)[WHOLE_SITE].high_w >= samples[-1].site_w
+    assert most_w > 1.1 * before_w > samples[-1].site_w

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -136,3 +137,14 @@ def test_a_job_that_is_done_is_in_a_baselines_load_for_as_long_as_it_is_in_its_p
     load_w = live.leader.loads.in_baseline_w(snapshot, live.leader.history.held)[-1]
     assert load_w == pytest.approx(snapshot.estimate_w.sum(), rel=0.05)
     assert snapshot.estimate_w.min() > 2 * GPU.idle_w
+
+
+def test_a_cap_at_a_jobs_declared_draw_is_no_fall_if_the_table_knows_that_it_wants_more():
+    """A new leader has the table from the log, but restarted agents can tell it no job's draw."""
+    live = LiveSite(4)
+    view, held = live.snapshot(), live.leader.history.held
+    table = restored(LoadRows(), view, live.leader.ledger.state.jobs)
+    table = dataclasses.replace(table, load_w=np.full(4, 1.15 * JOB_W), read=np.ones(4, bool))
+    capped = dataclasses.replace(view, cap_w=view.draws.high_w)
+    assert after_readings(table, capped, held, 1.0).load_w == pytest.approx(table.load_w)
+    assert after_readings(table, view, held, 1.0).load_w.min() < 1.12 * JOB_W

@@ -161,6 +161,7 @@ class Checkpoints:
             self._explain(server, saved)
             self._answer_late(server, saved)
             return
+        self.server_table.saves.answer(server)
         if attempt.logged:
             return
         if saved.shard is None:
@@ -298,7 +299,11 @@ class Checkpoints:
                 attempt.token, attempt.number, attempt.hold, stores, exact=True, acknowledged=last
             )
             attempt.asked[server], attempt.asked_at = save, now
-            self.grants.give(server, save)
+            self._give(server, save, now)
+
+    def _give(self, server: int, save: Save, now: LeaseTime) -> None:
+        self.grants.give(server, save)
+        self.server_table.saves.ask(server, now)
 
     def _go_on(self, attempt: Attempt, unfit: bool, snapshot: SiteSnapshot) -> None:
         job, now = attempt.job, snapshot.now
@@ -326,7 +331,7 @@ class Checkpoints:
             rise_w = snapshot.checkpoint_rise_w(lost)
             lost = lost[: self.ramp.claim(Cause.WRITE, lost, rise_w, now, priority)]
         for server in np.append(servers[~unbegun], lost).tolist():
-            self.grants.give(server, attempt.asked[server])
+            self._give(server, attempt.asked[server], now)
 
     def _save_s(self, attempt: Attempt) -> float:
         """How long it may take to reach a safe point, and then to send its files."""

@@ -30,6 +30,8 @@ SMOOTHING_S = 3.0
 shows within the 10 s of a baseline."""
 NOISE = 0.05
 """One reading can be off by this share."""
+FIGURE_NOISE = 0.02
+"""The same for a figure in the table, which rests on several readings."""
 UNDER_CAP = 0.9
 """Hardware may hold a job somewhat under its cap. Below this share of it, no cap is at work."""
 REPEATED_S = 45.0
@@ -44,7 +46,7 @@ def after_readings(
     """`table` must be following this snapshot. `held` says which halls are held down."""
     idle_w, stray = snapshot.inventory.idle_w, table.number == 0
     at_work = _at_work(snapshot)
-    free = _unrestrained(snapshot, at_work & ~_at_an_old_cap(table, snapshot))
+    free = _unrestrained(table, snapshot, at_work & ~_at_an_old_cap(table, snapshot))
     table = replace(
         table, restrained_w=select(at_work, snapshot.estimate_w * ~free, table.restrained_w)
     )
@@ -118,13 +120,16 @@ def _at_work(snapshot: SiteSnapshot) -> Mask:
     return busy & snapshot.controlled & snapshot.verified
 
 
-def _unrestrained(snapshot: SiteSnapshot, at_work: Mask) -> Mask:
+def _unrestrained(table: LoadTable, snapshot: SiteSnapshot, at_work: Mask) -> Mask:
     """Those of them that draw all that they want. A unit goes at the pace of its slowest server."""
     unsettled_s = snapshot.ratings.cap_check_s + snapshot.inventory.site.timing.renew_s
     if snapshot.now < snapshot.envelope.server_table.since + unsettled_s:
         return np.zeros_like(at_work)  # The last leader may only just have let any of them go.
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
-    loose = (cap_w + 1 > snapshot.free_high_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
+    # The table outlasts both leaders and agents, so it may be alone in knowing what a job wants.
+    known_w = (snapshot.inventory.idle_w + table.load_w) * (1 - FIGURE_NOISE) * table.read
+    wanted_w = between(known_w, snapshot.free_high_w, snapshot.most_cap_w)
+    loose = (cap_w + 1 > wanted_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
     loose[snapshot.smoothed.servers[~snapshot.smoothed.found]] = False  # It is being scouted.
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
 

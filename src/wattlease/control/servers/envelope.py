@@ -111,6 +111,7 @@ class Envelope:
         standing, phase = self.standing, self.standing.phase
         unstarted = (phase == Phase.EMPTY.value) & standing.has_job & ~standing.running
         told = unstarted | (standing.doubted & ~standing.responsive)
+        told[self.server_table.saves.unanswered] = True
         return (
             told | (phase == Phase.FETCHING.value) | (phase == Phase.SAVING.value)
         ) & ~standing.off

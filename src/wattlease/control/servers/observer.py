@@ -53,6 +53,7 @@ class Observer:
         raised_cap_w = table.rise_cap_w.copy()
         table.take_acknowledgements()
         table.withdraw_unclaimed_raises(now)
+        table.saves.take_reports(table.readings, now)
         heard = table.frozen(), raised_cap_w, self._grants.quiet_since(now), self._scheduler
         sightings = Sightings(now, self._clock.seconds(0), *heard, measured)
         # Each server reports once a second, so to fit more often would count a report twice.

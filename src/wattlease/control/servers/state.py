@@ -4,6 +4,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
+from wattlease.control.servers.asked_saves import AskedSaves
 from wattlease.control.servers.ceilings import Ceilings
 from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
@@ -51,6 +52,7 @@ class ServerTable:
         self.rise_cap_w = np.zeros(count, np.float32)
         """The highest cap to which an unacknowledged raise may have taken it; 0 if none."""
         self.switches = SwitchStates(inventory)
+        self.saves = AskedSaves(count, self._timing)
         self.changed = np.ones(count, bool)
         self.spared_at = np.full(count, LONG_AGO)
         """The time of its last report that said that it renews its own lease."""
@@ -100,6 +102,7 @@ class ServerTable:
         del table.via, table.changed, table.raise_until, table.tasks  # Only sending needs these.
         table.readings = freeze(thawed(self.readings))
         table.switches, table.shifts = shared(self.switches), shared(self.shifts)
+        table.saves = shared(self.saves)
         return freeze(thawed(table))
 
     def call_roll(self, now: LeaseTime) -> None:

@@ -62,6 +62,8 @@ class EnvelopeOracle:
         """By step. A job that has just ended is still winding down from what it truly wanted."""
         self._copied = np.zeros(scenario.servers, int)
         self._there_step = np.zeros(scenario.servers, int)
+        self._raised_cap_w: Floats = np.zeros(scenario.servers, np.float32)
+        """The highest raise that has been sent since the last look, or 0."""
         self._steps = 0
         self._look: _Look | None = None
         self.findings: list[Finding] = []
@@ -78,6 +80,11 @@ class EnvelopeOracle:
             self._wanted_w[self._steps % NEWS_STEPS] = self._plant.span_w()[1]
         self._steps += 1
 
+    def granted(self, rise_cap_w: Floats) -> None:
+        """The leader has sent orders, with these raises outstanding."""
+        if self._look and len(rise_cap_w) == len(self._names):
+            self._raised_cap_w = np.maximum(self._raised_cap_w, rise_cap_w)
+
     def looked(self, term: int, snapshot: SiteSnapshot, t_s: float) -> None:
         if not self._held or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
@@ -89,6 +96,7 @@ class EnvelopeOracle:
         if before and before.term == term and 0 < self._steps - before.step <= KEPT_STEPS:
             self._check_ahead(before, self._look)
             self._check_seen(before)
+        self._raised_cap_w[:] = 0
 
     def _unknown_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job counts as declared until it has been watched, so a wrong profile is excused."""
@@ -152,7 +160,7 @@ class EnvelopeOracle:
         high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
         totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
-        ordered_w = before.totals_w + _raised_between_w(before.view, after.view)
+        ordered_w = before.totals_w + _raised_between_w(before.view, after.view, self._raised_cap_w)
         self._hold("a scope's high", totals_w, np.maximum(ordered_w, after.totals_w))
 
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
@@ -203,14 +211,18 @@ class EnvelopeOracle:
             self.findings.append(Finding("envelope", message))
 
 
-def _raised_between_w(before: SiteSnapshot, after: SiteSnapshot) -> Floats:
+def _raised_between_w(before: SiteSnapshot, after: SiteSnapshot, sent_cap_w: Floats) -> Floats:
     """By scope: what the leader's own raises added to its bound between two looks.
 
     A round looks first and orders afterwards. If it both stops one job and resumes another, the
     stop can be over by the next look, so that neither look has the moment at which both drew.
+    Nor does either have a resume that was taken back before the second.
     """
     raised = (after.top_run & ~before.top_run) | (after.top_cap_w > before.top_cap_w)
-    return after.inventory.by_scope(np.maximum(after.top_w - before.top_w, 0) * raised)
+    taken_back = (sent_cap_w > 0) & ~before.top_run & ~after.top_run
+    resumed_w = before.draws.level_w(sent_cap_w, taken_back) * taken_back
+    top_w = np.maximum(after.top_w * raised, resumed_w)
+    return after.inventory.by_scope(np.maximum(top_w - before.top_w, 0))
 
 
 def is_held_to_its_bounds(scenario: Scenario) -> bool:
