@@ -1,10 +1,14 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import WORK
 from wattlease.control.limits import Limit
 from wattlease.control.power.admission import Admission
 from wattlease.model import api
+from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
+from wattlease.model.standing import StandingLimitRequest
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -127,6 +131,40 @@ def test_an_offer_to_book_ahead_outlasts_the_check_of_a_cap_that_has_just_been_s
     live.wait(1.5)
     assert live.snapshot().draws.capless[0]
     assert live.event("e", 10, notice_s=10, drop_mw=offer_mw).result == "accepted"
+
+
+def with_a_cheap_cap_on_trial():
+    """If a light job's cap failed, the other eight would need cover for one failure, not two."""
+    heavy = JobGroup("work", 7, pausable=False, weight=50)
+    live = LiveSite(
+        9,
+        workloads=(WORK, replace(WORK, name="light", busy_w=5500)),
+        jobs=(heavy, JobGroup("light", 2, pausable=False)),
+    )
+    assert live.event("first", 10, drop_mw=0.0005).result == "accepted"
+    live.wait(1)
+    return live
+
+
+@pytest.mark.parametrize("source", QUOTES_MW)
+def test_an_offer_does_not_count_on_a_cap_to_fail(source):
+    live = with_a_cheap_cap_on_trial()
+    live.assert_kept(live.event("e", 10, hold_s=5, drop_mw=QUOTES_MW[source](live)))
+
+
+def test_a_standing_limits_offer_does_not_count_on_a_cap_to_fail():
+    live = with_a_cheap_cap_on_trial()
+    quote = live.ask(api.PreviewStandingLimit(StandingLimitRequest("s", 0.001, 10)))
+    taken = StandingLimitRequest("s", quote.feasible_floor_mw, 10)
+    assert live.ask(api.BookStandingLimit(taken)).result == "accepted"
+
+
+def test_a_schedules_offer_does_not_count_on_a_cap_to_fail():
+    live = with_a_cheap_cap_on_trial()
+    asked = ScheduleInterval(live.world.calendar(20), live.world.calendar(30), limit_mw=0.001)
+    [quote] = live.ask(api.PreviewSchedule(ScheduleRequest("s", (asked,)))).intervals
+    taken = ScheduleRequest("s", (replace(asked, limit_mw=quote.feasible_limit_mw),))
+    assert live.ask(api.PreviewSchedule(taken)).result == "accepted"
 
 
 def test_an_offer_is_refused_once_more_caps_are_stuck_than_the_budget_allows():

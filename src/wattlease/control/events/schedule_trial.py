@@ -15,7 +15,7 @@ from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
 from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.power import gate
-from wattlease.control.power.admission import Admission, FirmOffer
+from wattlease.control.power.admission import Admission, FirmOffer, least_offer
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
@@ -80,7 +80,7 @@ class ScheduleTrial:
         else:
             agenda, wary = agendas.current(snapshot), agendas.for_offer(snapshot)
             fits = Admission(agenda, limit, self._revised(agenda)).accepts()
-            firm = Admission(wary, limit, self._revised(wary)).offer()
+            firm = least_offer(Admission(x, limit, self._revised(x)).offer() for x in wary)
         floor_w = limit.baseline_w - firm.drop_w
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))

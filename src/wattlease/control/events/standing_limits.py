@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
+from wattlease.control.arrays import NEVER
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.adapter_watch import AdapterWatch
 from wattlease.control.events.bookings import PendingBookings, why_closed
@@ -114,7 +115,13 @@ class StandingLimits:
 
     def _offer(self, band: Band, load_w: float, snapshot: SiteSnapshot) -> tuple[float | None, str]:
         """The lowest floor that would still be accepted a moment later, and what makes it up."""
-        agenda = self.agendas.for_offer(snapshot)
+        offers = (self._offer_under(x, band, snapshot) for x in self.agendas.for_offer(snapshot))
+        floor_w, why = max(offers, key=lambda offer: NEVER if offer[0] is None else offer[0])
+        return floor_w and floor_w + drift_w(snapshot, band.scope, load_w), why
+
+    def _offer_under(
+        self, agenda: Agenda, band: Band, snapshot: SiteSnapshot
+    ) -> tuple[float | None, str]:
         reach = band.reach(agenda.floor_cache)
         failover = spoken(snapshot.inventory.site.timing.failover_s)
         why = f"within {spoken(band.deadline_s)}, less {failover} for a failover, power is firm "
@@ -125,7 +132,7 @@ class StandingLimits:
         if other := gate.objection(agenda, agenda.claiming(lowest)):
             floor_w, why = _lowest_borne_w(lowest, agenda), f"{harm(other, by='')}; {why}"
             remedy = Remedy.EASE_BOOKING
-        return floor_w and floor_w + drift_w(snapshot, band.scope, load_w), remedy.before(why)
+        return floor_w, remedy.before(why)
 
 
 def _start(request: StandingLimitRequest, at: datetime) -> datetime:

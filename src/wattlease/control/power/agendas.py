@@ -49,20 +49,29 @@ class AgendaSource:
             self._agenda = commitments.version, agenda
         return agenda
 
-    def for_offer(self, snapshot: SiteSnapshot) -> Agenda:
-        """An offer must outlast the starts, boots and failed checks of caps that are imminent."""
-        agenda, waking = self.current(snapshot), snapshot.allocations.waking
-        on_trial = _on_trial(snapshot)
-        if not (self.arrivals.announced or waking.any() or on_trial.any()):
-            return agenda
-        lit = replace(
-            snapshot,
-            draws=replace(snapshot.draws, capless=snapshot.draws.capless | on_trial),
-            stays_off=snapshot.stays_off & ~waking,
-            switchable=snapshot.switchable & ~waking,
-        )
-        floor_cache = agenda.floor_cache.beside(self.arrivals.announced)
-        return agenda.under(replace(floor_cache, snapshot=lit))
+    def for_offer(self, snapshot: SiteSnapshot) -> list[Agenda]:
+        """The agendas by which an offer's request may be judged, the present one last.
+
+        An offer must outlast the starts, boots and failed checks of caps that are imminent. It may
+        not count on them either, and they can lower a floor: a start can fill a gap in the slices,
+        and one failed cap can take a whole server off the cover for the others. So it is the least
+        that any of these gives.
+        """
+        agendas, waking = [self.current(snapshot)], snapshot.allocations.waking
+        floor_cache = agendas[0].floor_cache
+        if self.arrivals.announced or waking.any():
+            snapshot = replace(
+                snapshot,
+                stays_off=snapshot.stays_off & ~waking,
+                switchable=snapshot.switchable & ~waking,
+            )
+            floor_cache = replace(floor_cache.beside(self.arrivals.announced), snapshot=snapshot)
+            agendas.append(agendas[0].under(floor_cache))
+        if (on_trial := _on_trial(snapshot)).any():
+            draws = replace(snapshot.draws, capless=snapshot.draws.capless | on_trial)
+            floor_cache = replace(floor_cache, snapshot=replace(snapshot, draws=draws))
+            agendas.append(agendas[0].under(floor_cache))
+        return agendas[::-1]
 
     def _floors(self, snapshot: SiteSnapshot) -> FloorCache:
         arrivals = self.arrivals

@@ -12,7 +12,7 @@ from wattlease.control.bounds.leaderless import NoLeases
 from wattlease.control.leader import Leader
 from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.plan.planner import Planner
-from wattlease.control.power.admission import Admission
+from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -116,9 +116,9 @@ class Outlooks:
         limits = leader.commitments.parts(event)
         if not limits or limits[0].due <= now:
             return self.nothing("the deadline has passed")
-        admission = Admission(leader.agendas.for_offer(view), limits[0])
-        drop_w, limited_by = admission.offer()
-        slack_w = float(admission.slack_w) if drop_w else 0.0
+        admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
+        drop_w, limited_by = least_offer(each.offer() for each in admissions)
+        slack_w = float(admissions[0].slack_w) if drop_w else 0.0
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
         return max(firm, self.operators_floor(window.hold_s), key=lambda quote: quote.floor_w)
 
