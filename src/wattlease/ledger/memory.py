@@ -77,6 +77,8 @@ class LoggedCeilings(Struct):
     table: bytes
     lifts: list[tuple[bytes, bytes]] = []
     """Servers whose ceilings have been lifted since, and their new ones. Oldest first."""
+    shifts: bytes = b""
+    """How far each server's slices have been shifted. It is empty if none has."""
 
 
 class LoggedMemory(Struct):

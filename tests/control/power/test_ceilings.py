@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests.control.power.test_gaps import RAMP_W, by_phase, shifts_s, sliced_site
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
     gentle_site,
@@ -11,7 +12,9 @@ from tests.control.power.test_minute_ramp import (
     revive,
     silence_hall,
 )
+from tests.control.power.test_ramp import steepest_w
 from wattlease.control.servers.ceilings import Ceilings
+from wattlease_lab.checks.ramp import FIRST_BEATS_S
 from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
@@ -23,14 +26,19 @@ def logged_ceilings(live, history_step=0):
 
 
 @pytest.mark.parametrize(
-    ("drop_mw", "deadline_s", "lost_s"),
-    [(0.02, 100, 70), (0.02, 100, 110), (0.04, 200, 170)],
-    ids=["in the glide", "in the window", "with jobs paused"],
+    ("drop_mw", "deadline_s", "lost_s", "pause"),
+    [
+        (0.02, 100, 70, "freeze"),
+        (0.02, 100, 110, "freeze"),
+        (0.04, 200, 170, "freeze"),
+        (0.04, 200, 190, "default"),
+    ],
+    ids=["in the glide", "in the window", "with jobs paused", "with jobs sliced"],
 )
 def test_a_hall_that_is_lost_with_the_leader_counts_at_what_it_was_granted(
-    drop_mw, deadline_s, lost_s
+    drop_mw, deadline_s, lost_s, pause
 ):
-    live = gentle_site(halls=2)
+    live = gentle_site(halls=2, jobs=(JobGroup("work", 20, pause=pause),))
     answer = live.event("e", deadline_s, hold_s=30, drop_mw=drop_mw)
     live.wait(lost_s)
     silence_hall(live, "0")
@@ -71,7 +79,7 @@ def test_no_server_is_ever_above_the_log_and_a_free_site_logs_nothing():
 
 
 @pytest.mark.parametrize("pause", ["freeze", "default"])
-def test_the_log_counts_no_fall_that_is_under_way_and_no_slices(pause):
+def test_the_log_counts_no_fall_that_is_under_way(pause):
     live = gentle_site(jobs=(JobGroup("work", 20, pause=pause),))
     live.event("first", 10, drop_mw=0.002)
     live.wait(4.5)  # So the next fall comes just before the ceilings are renewed.
@@ -82,4 +90,27 @@ def test_the_log_counts_no_fall_that_is_under_way_and_no_slices(pause):
         most_w = np.where(ceilings.run, ceilings.cap_w, view.inventory.idle_w)
         assert (live.cluster.plant.draws() <= 1.02 * most_w).all()
     assert not view.running.all()
-    assert ceilings.run.all() == (pause == "default")
+    assert not ceilings.run.all()
+
+
+def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
+    live = sliced_site(100, mw_per_min=0.5)
+    live.take_offer("e", 2, hold_s=60)
+    live.wait(13)
+    for job in by_phase(live)[:8]:
+        live.cluster.plant.crash(live.cluster.site.index_of[job.servers[0]], live.world.now)
+    since_s = live.world.t_s + FIRST_BEATS_S
+    for _ in range(500):
+        live.wait(0.05)
+        ceilings, true_s = logged_ceilings(live), np.array(shifts_s(live))
+        assert ceilings.shift_s[~ceilings.run] == pytest.approx(true_s[~ceilings.run], abs=1e-3)
+    assert steepest_w(live, since_s) <= RAMP_W
+    assert len(shifted := np.flatnonzero(true_s * ~ceilings.run))
+    live.cluster.network.cut.update(live.cluster.site.servers[at].name for at in shifted)
+    kill([live.cluster.leader(), *live.cluster.relays])
+    revive(live.cluster.relays)
+    live.wait(5)
+    view = live.snapshot()
+    assert view.silent[shifted].all() and not view.top_run[shifted].any()
+    believed_s = view.draws.phase_s - view.allocations.phase_s
+    assert believed_s[shifted] == pytest.approx(true_s[shifted], abs=1e-3)

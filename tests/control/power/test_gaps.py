@@ -19,9 +19,10 @@ RAMP_W = 12_500
 pytestmark = pytest.mark.full
 
 
-def sliced_site(servers, nodes=1, ramp_w=RAMP_W, **tables):
+def sliced_site(servers, nodes=1, ramp_w=RAMP_W, mw_per_min=None, **tables):
     jobs = (JobGroup("work", servers // nodes, nodes, pause="default"),)
-    live = LiveSite(servers, jobs=jobs, layout={"ramp_mw_per_s": ramp_w / 1e6}, **tables)
+    layout = {"ramp_mw_per_s": ramp_w / 1e6, "ramp_mw_per_min": mw_per_min}
+    live = LiveSite(servers, jobs=jobs, layout=layout, **tables)
     while not live.status().steady:
         live.wait(1)
     return live

@@ -46,6 +46,8 @@ class WantedRises(NamedTuple):
     """The plan keeps some jobs sliced."""
     fired: bool = False
     """A reserve is firing, and its buyer counts each second in which it gives too much."""
+    pinned: Mask | None = None
+    """The log's ceilings say where its slices lie, so they cannot be shifted yet."""
 
 
 def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:

@@ -1,8 +1,8 @@
 """Keeping the logged `Ceilings` true and close, on a site with `ramp_mw_per_min`.
 
-A longer grace or a raise waits until the log allows it. Every few seconds the ceilings are brought
-down to what the servers may really hold. With no limit near and few servers silent, nothing would
-be shed for want of them, so the log then has none and nothing waits.
+A longer grace, a raise or a shift of slices waits until the log allows it. Every few seconds the
+ceilings are brought down to what the servers may really hold. With no limit near and few servers
+silent, nothing would be shed for want of them, so the log then has none and nothing waits.
 """
 
 from dataclasses import replace
@@ -17,7 +17,6 @@ from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import CeilingsLifted, CeilingsSet
-from wattlease.ledger.memory import LoggedCeilings
 from wattlease.model.minute_ramp import MOST_GRACE_S
 
 FIRST_FORMAT = 5
@@ -42,6 +41,8 @@ class CeilingKeeper:
         allowed = self._allowed
         if allowed and (self._server_table.rise_cap_w > allowed.cap_w).any():
             raise ValueError("a raise is higher than the log allows")
+        if allowed and not self._logging:  # An order can land long after it was given up.
+            self.unpin(np.flatnonzero(allowed.shift_s != view.envelope.standing.shift_s), view)
         needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
         if self._logging or view.now < self._renewed_at + RENEW_S:
             return
@@ -67,7 +68,10 @@ class CeilingKeeper:
     def within(self, planned: RoundPlan, view: SiteSnapshot) -> RoundPlan:
         """The plan, less the raises that the log has yet to allow. A later round makes those."""
         raises, allowed = planned.rises.raises, self._allowed
-        if allowed is None or not len(raises.servers):
+        if allowed is None:
+            return planned
+        planned = replace(planned, rises=planned.rises._replace(pinned=~allowed.run))
+        if not len(raises.servers):
             return planned
         wanted = _nothing(view)
         wanted.cap_w[raises.servers], wanted.run[raises.servers] = np.ceil(raises.cap_w), True
@@ -76,6 +80,13 @@ class CeilingKeeper:
         rows = view.units.row[raises.servers]
         waits = np.logical_or.accumulate(np.isin(rows, rows[wanted.above(allowed)[raises.servers]]))
         return replace(planned, rises=planned.rises._replace(raises=raises[~waits]))
+
+    def unpin(self, servers: Ints, view: SiteSnapshot) -> None:
+        """Have the log count these as running, which covers their slices wherever they lie."""
+        if self._allowed and not self._allowed.run[servers].all():
+            wanted = _nothing(view)
+            wanted.run[servers] = True
+            self._ask_for(wanted, view)
 
     def _settled(self, present: Ceilings, view: SiteSnapshot) -> Ceilings:
         """A successor could not tell that a server's power is still on its way down."""
@@ -88,9 +99,9 @@ class CeilingKeeper:
         return settled.combined(self._wanted or settled, np.maximum)
 
     def _present(self, view: SiteSnapshot, graces: Graces) -> Ceilings:
-        """A successor would not know that a cap has failed, or where slices have been shifted.
+        """A successor would not know that a cap has failed, or whether a shift has landed.
 
-        So a failed cap is no ceiling, and a sliced server counts as running.
+        So a failed cap is no ceiling, and a server counts as running while it is being shifted.
         """
         timing, allocations = view.inventory.site.timing, view.allocations
         uncapped = view.draws.capless | view.inventory.shadow
@@ -100,10 +111,11 @@ class CeilingKeeper:
         rise_cap_w = self._server_table.rise_cap_w
         cap_w = np.maximum(np.where(uncapped, view.inventory.peak_w, view.top_cap_w), rise_cap_w)
         run = view.top_run | (rise_cap_w > 0) | ~allocations.pausable | view.inventory.shadow
-        run |= allocations.duty > 0
-        unheard_s = _with_spare_s(np.clip(view.now - view.envelope.standing.heard, 1, MOST_GRACE_S))
+        standing = view.envelope.standing
+        run |= self._server_table.shifts.under_way(standing.heard)
+        unheard_s = _with_spare_s(np.clip(view.now - standing.heard, 1, MOST_GRACE_S))
         instances = allocations.number, allocations.token
-        return Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances)
+        return Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances, standing.shift_s)
 
     def _ask_for(self, wanted: Ceilings, view: SiteSnapshot) -> None:
         self._wanted = wanted.combined(self._wanted or wanted, np.maximum)
@@ -115,7 +127,7 @@ class CeilingKeeper:
 
     def _set(self, ceilings: Ceilings, view: SiteSnapshot) -> None:
         site, history = view.allocations.inventory.site.digest, self._server_table.history
-        self._log(CeilingsSet(LoggedCeilings(site, history, ceilings.packed())), ceilings)
+        self._log(CeilingsSet(ceilings.for_the_log(site, history)), ceilings)
 
     def _log(self, entry: CeilingsSet | CeilingsLifted, ceilings: Ceilings | None) -> None:
         before = self._allowed
@@ -132,7 +144,8 @@ def _nothing(view: SiteSnapshot) -> Ceilings:
     """Ceilings that allow nothing, for the present instances."""
     count, jobs = view.inventory.count, view.allocations
     none = np.zeros(count, np.uint16), np.zeros(count, np.float32), np.zeros(count, bool)
-    return Ceilings(*none, np.zeros(count, np.uint16), jobs.number, jobs.token)
+    unheard_s, shift_s = np.zeros(count, np.uint16), np.zeros(count, np.float32)
+    return Ceilings(*none, unheard_s, jobs.number, jobs.token, shift_s)
 
 
 def _with_spare_s(grace_s: Floats) -> Ints:

@@ -51,6 +51,12 @@ class SliceKeeper:
         """The token of the instance whose stop has had its turn."""
         self._stopping = np.zeros(servers, bool)
         self._stopped_at = self._fruitless_at = LONG_AGO
+        self._to_unpin: Ints = np.zeros(0, np.intp)
+
+    def take_pinned(self) -> Ints:
+        """The servers whose shifts have had to wait for the log since the last call."""
+        servers, self._to_unpin = self._to_unpin, self._to_unpin[:0]
+        return servers
 
     def holds_stop(self, servers: list[int], token: int, sliced: bool) -> bool:
         """Whether this instance's stop would end slices, and has yet to have its turn."""
@@ -156,10 +162,17 @@ class SliceKeeper:
         aim_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
         aim_w -= float(np.ptp(ripple.hedge_w)) * AIM_UNDER_HEDGE
         lone = able[units.heads]
-        rows, slots = shifts(pulses, lone, aim_w, enough_w, [*ceilings.values()], ripple.hedge_w)
+        terms = aim_w, enough_w, [*ceilings.values()], ripple.hedge_w
+        rows, slots = shifts(pulses, lone, *terms)
         if not len(rows):
             self._fruitless_at = now
             return None
+        if wanted.pinned is not None and (pinned := wanted.pinned[units.heads])[rows].any():
+            self._to_unpin = units.heads[rows]
+            # The best choice wavers from round to round, so those that are free now may do.
+            rows, slots = shifts(pulses, lone & ~pinned, *terms)
+            if not len(rows):
+                return None
         grown_w = (spare_w[WHOLE_SITE] - ceilings[WHOLE_SITE].room_w.min(keepdims=True)).clip(0)
         grown_w = np.minimum(grown_w, spare_w[WHOLE_SITE])
         latest = now + snapshot.inventory.site.timing.raise_s

@@ -16,8 +16,8 @@ from wattlease.control.frozen import freeze
 from wattlease.ledger.memory import LoggedCeilings
 
 _TYPES = [np.dtype(name) for name in ("<u2", "<f4", "?", "<u2", "<u4", "<u4")]
-"""Of the columns, in the order in which they are packed."""
-_SERVER = np.dtype("<u4")
+"""Of the columns that can be lifted, in the order in which they are packed."""
+_SERVER, _SHIFT = np.dtype("<u4"), np.dtype("<f4")
 
 
 class Ceilings(NamedTuple):
@@ -32,6 +32,8 @@ class Ceilings(NamedTuple):
     number: Ints
     token: Ints
     """With `number`: the job's instance for which `cap_w` and `run` hold."""
+    shift_s: Floats
+    """Of its slices, unless it may `run`. They are not shifted again until it may."""
 
     @classmethod
     def logged(cls, logged: LoggedCeilings | None, site: bytes, history: int) -> "Ceilings | None":
@@ -42,6 +44,8 @@ class Ceilings(NamedTuple):
         for servers, rows in logged.lifts:
             for column, lifted in zip(ceilings, cls._unpacked(rows), strict=True):
                 column[np.frombuffer(servers, _SERVER)] = lifted
+        if logged.shifts:
+            ceilings.shift_s[:] = np.frombuffer(zlib.decompress(logged.shifts), _SHIFT)
         return freeze(ceilings)
 
     @classmethod
@@ -49,15 +53,21 @@ class Ceilings(NamedTuple):
         data, sizes = zlib.decompress(packed), np.cumsum([0, *(x.itemsize for x in _TYPES)])
         count = len(data) // int(sizes[-1])
         places = zip(_TYPES, (sizes[:-1] * count).tolist(), strict=True)
-        return cls._make(np.frombuffer(data, kind, count, at).copy() for kind, at in places)
+        columns = (np.frombuffer(data, kind, count, at).copy() for kind, at in places)
+        return cls._make([*columns, np.zeros(count, _SHIFT)])
 
-    def packed(self, servers: Ints | slice = slice(None)) -> bytes:
-        columns = (x[servers].astype(kind).tobytes() for x, kind in zip(self, _TYPES, strict=True))
+    def for_the_log(self, site: bytes, history: int) -> LoggedCeilings:
+        shift_s = self.shift_s.astype(_SHIFT)
+        shifts = zlib.compress(shift_s.tobytes(), level=1) if shift_s.any() else b""
+        return LoggedCeilings(site, history, self._packed(), shifts=shifts)
+
+    def _packed(self, servers: Ints | slice = slice(None)) -> bytes:
+        columns = (self[at][servers].astype(kind).tobytes() for at, kind in enumerate(_TYPES))
         return zlib.compress(b"".join(columns), level=1)
 
     def lift(self, servers: Ints) -> tuple[bytes, bytes]:
         """These servers' ceilings, as `LoggedCeilings.lifts` keeps them."""
-        return servers.astype(_SERVER).tobytes(), self.packed(servers)
+        return servers.astype(_SERVER).tobytes(), self._packed(servers)
 
     def above(self, other: "Ceilings") -> Mask:
         """The servers that these allow more than the other ceilings do."""

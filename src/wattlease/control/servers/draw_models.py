@@ -121,7 +121,7 @@ class ServerConditions(NamedTuple):
             empty=off | ~at_work | ~has_job,
             dark=(off & table.switches.dark) | standing.kept_off,
             clock_in_doubt=standing.flagged(leases.CLOCK_DOUBT) & standing.running,
-            shift_s=table.shifts.shift_s(standing.heard, standing.now),
+            shift_s=standing.shift_s,
         )
 
 

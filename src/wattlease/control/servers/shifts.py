@@ -1,7 +1,7 @@
 """How far each sliced server's phase has been shifted from the one that it was placed with.
 
 A shift lasts until the job is resumed, and for a while the job runs in its former slices too. Every
-report tells of both, so a new leader needs no record of them.
+report tells of both, so a new leader needs a record only for silent servers: see `ceilings.py`.
 """
 
 import numpy as np
@@ -59,6 +59,10 @@ class Shifts:
             return False
         awaited = now < self._ordered_at + self._timing.reach_s
         return bool((awaited & (self._told_s != self._ordered_s)).any())
+
+    def under_way(self, heard: Floats) -> Mask:
+        """The servers that have not reported since their last shift would have been over."""
+        return np.greater(self._former_until, heard)
 
     def doubled(self, now: LeaseTime) -> Mask | None:
         """The servers that may still run in their former slices. None if there are none."""

@@ -45,6 +45,8 @@ class Standing:
     former_cap_w: Floats
     former_run: Mask
     """The most that an earlier leader could have granted it."""
+    shift_s: Floats
+    """Of its slices, once the orders already given have landed."""
     unclaimed: Mask
     """After a restore it has an instance that the log lacks, whose draw and pause are unknown."""
     rising: Mask
@@ -100,7 +102,8 @@ class Muster:
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | allocations.dead
         silent = ~responsive & ~off & ~allocations.asleep
-        former_cap_w, former_run = self._former_grants(silent & ~in_term)
+        shift_s = server_table.shifts.shift_s(heard, now)
+        former_cap_w, former_run, shift_s = self._former_grants(silent & ~in_term, shift_s)
         running &= former_run | known
         return Standing(
             now=now,
@@ -121,23 +124,25 @@ class Muster:
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known, has_job)),
             former_cap_w=former_cap_w,
             former_run=former_run,
+            shift_s=shift_s,
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
             grace_s=server_table.graces.held_s if server_table.graces else None,
         )
 
-    def _former_grants(self, unheard: Mask) -> tuple[Floats, Mask]:
-        """Its peak, and the right to run, unless the log has a ceiling for its job's instance."""
+    def _former_grants(self, unheard: Mask, shift_s: Floats) -> tuple[Floats, Mask, Floats]:
+        """Its peak, the right to run and this shift, unless the log has them for its instance."""
         ceilings, jobs, peak_w = (
             self._server_table.inherited,
             self._allocations,
             self._inventory.peak_w,
         )
         if ceilings is None:
-            return peak_w, self._inventory.within(WHOLE_SITE)
+            return peak_w, self._inventory.within(WHOLE_SITE), shift_s
         held = unheard & (jobs.number > 0) & ~jobs.dead
         held &= (ceilings.number == jobs.number) & (ceilings.token == jobs.token)
-        return select(held, np.minimum(ceilings.cap_w, peak_w), peak_w), ceilings.run | ~held
+        cap_w, run = select(held, np.minimum(ceilings.cap_w, peak_w), peak_w), ceilings.run | ~held
+        return cap_w, run, select(run, shift_s, ceilings.shift_s)
 
     def _pauses(self, pausing: Mask, responsive: Mask, now: LeaseTime) -> tuple[Floats, Mask]:
         """`paused_by` and `overdue`."""
