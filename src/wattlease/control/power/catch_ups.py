@@ -12,7 +12,7 @@ in the same way, so those that were silent when an event was accepted do not loo
 from dataclasses import replace
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Mask
 from wattlease.control.limits import Limit, LimitId, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
@@ -25,12 +25,16 @@ LOST_SHARE = 0.25
 
 
 def unhurried(limit: Limit, view: SiteSnapshot) -> Limit:
-    """With so much slack no cover is shed for it, and with a whole lead caps have time to act."""
+    """With so much slack no cover is shed for it, and with a whole lead caps have time to act.
+
+    Only its mean over many seconds counts. So its window has long been open, and needs no room for
+    a ripple or a swing, which would move its aim with each job that is sliced.
+    """
     site = view.inventory.site
     due = view.now + lead_s(site.timing, site.ratings)
     slack_w = view.inventory.total(view.inventory.peak_w, limit.scope)
     return replace(
-        limit, due=due, end=max(limit.end, due), before_s=0.0, slack_w=slack_w, promised=False
+        limit, due=due, end=max(limit.end, due), before_s=NEVER, slack_w=slack_w, promised=False
     )
 
 

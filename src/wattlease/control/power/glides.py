@@ -128,10 +128,10 @@ class Glides:
         its = levels(limit, view)
         if limit.identity not in self._unders_w:
             spared = view.allocations.leaving
-            chosen = choose(
-                view, Planner(view, its.at, [limit.scope], spared=spared), [its], spared
-            )
-            under_w = limit.target_w - chosen.levels(view, [its])[0].aim_w
+            planner = Planner(view, its.at, [limit.scope], spared=spared)
+            chosen = choose(view, planner, [its], spared)
+            ripple_w = max(planner.ripple_w(chosen.plan, limit.scope), its.ripple_w)
+            under_w = limit.target_w - its.under(view, chosen.swings_w, ripple_w).aim_w
             self._unders_w[limit.identity] = view.now, under_w
         return min(its.aim_w, limit.target_w - self._unders_w[limit.identity][1])
 
