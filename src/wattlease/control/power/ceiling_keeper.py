@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
 from wattlease.control.decisions import Decisions
 from wattlease.control.plan.round import RoundPlan
@@ -22,6 +23,8 @@ from wattlease.model.minute_ramp import MOST_GRACE_S
 FIRST_FORMAT = 5
 RENEW_S = 5.0
 """A successor counts what has fallen in this long as still there: at most 6% of the limit."""
+LOOK_S = 0.5
+"""Jobs are paused whole, so in between a larger fall is looked for this often."""
 SPARE_GRACE_S = 2
 """Graces waver with the jobs' draws. So much above them, a ceiling seldom has to be lifted."""
 
@@ -35,7 +38,9 @@ class CeilingKeeper:
         """All that has been asked for since the ceilings were last brought down."""
         self._granted: Ceilings | None = None
         """What the servers held at that time."""
-        self._logging, self._renewed_at = False, LONG_AGO
+        self._asked_at = np.full(len(server_table.run), LONG_AGO)
+        """By server: when a raise or a shift was last wanted."""
+        self._logging, self._renewed_at, self._looked_at = False, LONG_AGO, LONG_AGO
 
     def tick(self, view: SiteSnapshot, graces: Graces, limit_is_near: bool) -> None:
         allowed = self._allowed
@@ -44,9 +49,11 @@ class CeilingKeeper:
         if allowed and not self._logging:  # An order can land long after it was given up.
             self.unpin(np.flatnonzero(allowed.shift_s != view.envelope.standing.shift_s), view)
         needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
-        if self._logging or view.now < self._renewed_at + RENEW_S:
+        if self._logging:
             return
-        if (
+        if view.now < self._renewed_at + RENEW_S:
+            self._follow_steps(view, graces)
+        elif (
             needed
             and not view.allocations.maintenance
             and self._server_table.format >= FIRST_FORMAT
@@ -88,6 +95,21 @@ class CeilingKeeper:
             wanted.run[servers] = True
             self._ask_for(wanted, view)
 
+    def _follow_steps(self, view: SiteSnapshot, graces: Graces) -> None:
+        """Log a large fall as soon as it has settled, or a successor would shed as much again."""
+        if not (allowed := self._allowed) or view.now < self._looked_at + LOOK_S:
+            return
+        self._looked_at, present = view.now, self._present(view, graces)
+        calm = np.maximum(view.changed_at, self._asked_at) <= view.now - view.ratings.cap_check_s
+        lower = allowed._replace(
+            cap_w=np.where(calm, present.cap_w, allowed.cap_w),
+            run=np.where(calm, present.run, allowed.run),
+            shift_s=np.where(calm, present.shift_s, allowed.shift_s),
+        )
+        before_w, after_w = (view.draws.level_w(x.cap_w, x.run).sum() for x in (allowed, lower))
+        if before_w - after_w > ramp_limit.usual_move_w(view.inventory.site):
+            self._set(lower, view)
+
     def _settled(self, present: Ceilings, view: SiteSnapshot) -> Ceilings:
         """A successor could not tell that a server's power is still on its way down."""
         falling = view.changed_at > view.now - view.ratings.cap_check_s
@@ -119,6 +141,7 @@ class CeilingKeeper:
 
     def _ask_for(self, wanted: Ceilings, view: SiteSnapshot) -> None:
         self._wanted = wanted.combined(self._wanted or wanted, np.maximum)
+        self._asked_at[wanted.run] = view.now
         if self._logging or (allowed := self._allowed) is None:
             return
         if len(servers := np.flatnonzero(wanted.above(allowed))):
