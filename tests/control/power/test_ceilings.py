@@ -93,6 +93,17 @@ def test_the_log_counts_no_fall_that_is_under_way(pause):
     assert not ceilings.run.all()
 
 
+def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
+    live = gentle_site()
+    live.event("first", 10, drop_mw=0.002)
+    live.wait(4.5)
+    live.event("deep", 5, drop_mw=0.05)
+    live.wait(0.5)
+    paused = ~live.leader.view().running
+    live.wait(3.5)
+    assert paused.any() and not logged_ceilings(live).run[paused].any()
+
+
 def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
     live = sliced_site(100, mw_per_min=0.5)
     live.take_offer("e", 2, hold_s=60)
@@ -105,7 +116,8 @@ def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
         ceilings, true_s = logged_ceilings(live), np.array(shifts_s(live))
         assert ceilings.shift_s[~ceilings.run] == pytest.approx(true_s[~ceilings.run], abs=1e-3)
     assert steepest_w(live, since_s) <= RAMP_W
-    assert len(shifted := np.flatnonzero(true_s * ~ceilings.run))
+    shifted = np.flatnonzero(true_s * ~ceilings.run)
+    assert len(shifted)
     live.cluster.network.cut.update(live.cluster.site.servers[at].name for at in shifted)
     kill([live.cluster.leader(), *live.cluster.relays])
     revive(live.cluster.relays)
