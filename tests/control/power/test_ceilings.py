@@ -101,6 +101,7 @@ def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
     live.wait(0.5)
     paused = ~live.leader.view().running
     live.wait(3.5)
+    paused &= live.leader.ramp.waiting_w == 0  # One whose resume is wanted keeps its ceiling.
     assert paused.any() and not logged_ceilings(live).run[paused].any()
 
 
