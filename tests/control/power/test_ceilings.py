@@ -87,8 +87,11 @@ def test_the_log_counts_no_fall_that_is_under_way(pause):
     for _ in range(150):
         live.wait(0.1)
         ceilings, view = logged_ceilings(live), live.leader.view()
-        most_w = np.where(ceilings.run, ceilings.cap_w, view.inventory.idle_w)
+        most_w = np.where(
+            ceilings.run | (pause == "default"), ceilings.cap_w, view.inventory.idle_w
+        )
         assert (live.cluster.plant.draws() <= 1.02 * most_w).all()
+        assert (ceilings.run | [x.agent.hardware.scan().paused for x in live.cluster.servers]).all()
     assert not view.running.all()
     assert not ceilings.run.all()
 
