@@ -4,8 +4,10 @@ A server's level already includes the mean cost of a failure. On a large site th
 whole of it. On a small one a single stuck cap is far more than the mean, so a sum needs this too.
 """
 
+from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 from math import ceil, exp, sqrt
 from typing import NamedTuple
 
@@ -23,6 +25,15 @@ RARE = 1e-3
 """Cover in whole servers is for any number of failed caps that is likelier than this."""
 MANY = 10.0
 """With this many failures expected, the deviations cover that by themselves."""
+MEAN_STEP = 1e-6
+"""The precision of the expected numbers of failures at which one more must be covered."""
+
+
+class Failures(NamedTuple):
+    """Some caps that may fail: what each would add, and how likely that is."""
+
+    extra_w: Floats
+    chance: Floats
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,6 +51,11 @@ class CapRisk:
         """A scope's servers on which a failure is no rarity."""
         likely = (self.chance >= COMMON) & (self.extra_w > 0)
         return np.flatnonzero(likely & self.scopes.within(scope))
+
+    def failures(self, scope: int) -> Failures:
+        servers = np.flatnonzero((self.expected_w > 0) & self.scopes.within(scope))
+        chance = np.broadcast_to(self.chance, self.extra_w.shape)
+        return Failures(self.extra_w[servers], chance[servers])
 
     @derived
     def expected_w(self) -> Floats:
@@ -66,21 +82,30 @@ class RiskSums(NamedTuple):
     beyond_w: float = 0.0
     variance: float = 0.0
     weighted_w: float = 0.0
+    failures: tuple[Failures, ...] = ()
+    """The caps themselves, unless `MANY` are expected to fail."""
 
     @classmethod
     def of(cls, risks: Sequence[CapRisk], scope: int) -> "RiskSums":
-        return cls(
+        sums = cls(
             sum(risk.beyond_w[scope] for risk in risks),
             sum(risk.variance[scope] for risk in risks),
             sum(risk.weighted_w[scope] for risk in risks),
         )
+        if not sums._are_few:
+            return sums
+        return sums._replace(failures=tuple(risk.failures(scope) for risk in risks))
 
     def plus(self, extra_w: Floats, chance: float) -> "RiskSums":
         """With more servers, each of which adds `extra_w` if its cap fails."""
         beyond_w = extra_w * (1 - chance) * (chance > 0)
         variance = beyond_w * extra_w * chance
-        more = beyond_w, variance, variance * beyond_w
-        return RiskSums(*(was + float(x.sum()) for was, x in zip(self, more, strict=True)))
+        return RiskSums(
+            self.beyond_w + float(beyond_w.sum()),
+            self.variance + float(variance.sum()),
+            self.weighted_w + float((variance * beyond_w).sum()),
+            (*self.failures, Failures(extra_w, np.full(len(extra_w), chance))),
+        )
 
     @property
     def deviations_w(self) -> float:
@@ -89,11 +114,17 @@ class RiskSums(NamedTuple):
 
     @property
     def whole_failures_w(self) -> float:
-        """The most failures of a typical size that are not rare."""
-        if not self.variance:
+        """The most failures that are not rare: of a typical size, or of their own if more."""
+        if not self._are_few:
             return 0.0
         one_w = self.weighted_w / self.variance
-        return min(_most_failures(self.variance / one_w**2) * one_w, self.beyond_w)
+        typical_w = _most_failures(self.variance / one_w**2) * one_w
+        return min(max(typical_w, _largest_first_w(self.failures)), self.beyond_w)
+
+    @property
+    def _are_few(self) -> bool:
+        """Whether some failures of a typical size are expected, but not `MANY`."""
+        return self.variance > 0 and self.variance < MANY * (self.weighted_w / self.variance) ** 2
 
 
 def deviations_w(risks: Sequence[CapRisk], scope: int) -> float:
@@ -105,6 +136,36 @@ def deviations_w(risks: Sequence[CapRisk], scope: int) -> float:
 def likely_failures(mean: float) -> int:
     """The most failures that are not rare, where so many are expected."""
     return _most_failures(mean) if mean < MANY else ceil(mean + SIGMAS * sqrt(mean))
+
+
+def _largest_first_w(failures: Sequence[Failures]) -> float:
+    """Cover, for each size, for as many failures of at least that size as are not rare.
+
+    Going down from the largest, a cap is counted whenever the chances so far call for one more.
+    """
+    extra_w, chance = (np.concatenate(each, dtype=float) for each in zip(*failures, strict=True))
+    if chance.sum() < RARE:
+        return 0.0
+    order = np.argsort(-extra_w, kind="stable")
+    means = np.cumsum(chance[order])
+    order = order[means < MANY]
+    ranks = np.searchsorted(means, _least_means())
+    earlier = np.arange(len(ranks))
+    ranks = np.maximum.accumulate(ranks - earlier) + earlier  # No cap fails twice.
+    counted = order[ranks[ranks < len(order)]]
+    return float(extra_w[counted].sum() - (extra_w[order] * chance[order]).sum())
+
+
+@cache
+def _least_means() -> Floats:
+    """How many failures must be expected for one not to be rare, for two, and so on."""
+    steps = range(round(MANY / MEAN_STEP))
+
+    def most(step: int) -> int:
+        return _most_failures(step * MEAN_STEP)
+
+    counts = range(1, most(steps[-1]) + 1)
+    return MEAN_STEP * np.array([bisect_left(steps, count, key=most) for count in counts])
 
 
 def _most_failures(mean: float) -> int:
