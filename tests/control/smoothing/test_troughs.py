@@ -43,6 +43,16 @@ def test_scouts_see_a_slow_swing_to_the_top_of_its_first_rise():
     assert swing.found and swing.step_w == pytest.approx(1400, abs=NOISE_W)
 
 
+@pytest.mark.parametrize(("first_w", "then_w"), [(5800.0, 7200.0), (7200.0, 5800.0)])
+def test_scouts_that_are_first_read_half_way_along_an_edge_wait_for_the_whole_step(first_w, then_w):
+    swing = JobSwing(31.0, 4650.0, None, 0.0)
+    swing.began_capped = True
+    for tick, draw_w in enumerate([6500.0] * 10 + [first_w] * 65 + [then_w] * 75 + [first_w] * 9):
+        if not swing.found:
+            swing.note(GangReading(draw_w, draw_w, PEAK_W, NOISE_W, PEAK_W), ALLOWED_W, tick / 5)
+    assert swing.found and swing.step_w == pytest.approx(1400, abs=NOISE_W)
+
+
 def test_a_trough_that_falls_is_followed_before_the_next_rise():
     assert Watch(7400).run(PERIOD_S * 1.1, low_w=6500) == pytest.approx(6500, abs=NOISE_W)
 

@@ -28,6 +28,8 @@ LONGEST_GAP = 0.25
 """Of the period. A longer gap between readings could hide a trough."""
 EDGE_S = 1.5
 """One rise takes up to this long to show in every server's reading."""
+LEVEL_S = 2 * EDGE_S
+"""Readings that stay level for this long are not of an edge, even if one report was lost."""
 REPEATS_S = 120.0
 """A rise is remembered for this much longer than two periods, in case it comes again."""
 MEMORY_S = 900.0
@@ -122,6 +124,8 @@ class JobSwing:
             stretch.narrow_at = now
         # Half way up an edge, the readings show only a part of the step.
         stood = now > max(stretch.low_at + STOOD_S, stretch.narrow_at + EDGE_S)
+        # So do those that began on an edge. Such a stretch has to last for its whole period.
+        stood &= stretch.narrow_at >= stretch.since + LEVEL_S
         if now >= stretch.since + self._period_s * reading.patience or (self.scouting and stood):
             self._conclude(stretch, reading, allowed_w, now)
             self._stretch = SwingStretch.begun(reading, now)
