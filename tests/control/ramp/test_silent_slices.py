@@ -32,6 +32,23 @@ def test_the_ramp_limit_holds_beside_a_cut_off_server_whose_cap_is_stuck():
     assert max(map(steepest_share, (8_200, 11_700, 12_000, 15_000))) <= 1
 
 
+def test_a_server_whose_cap_has_failed_gets_room_for_its_slices_before_it_counts_as_silent():
+    live = LiveSite(8, jobs=(JobGroup("work", 8, pause="slice"),))
+    cluster = live.cluster
+    cluster.plant.physics.stuck[0] = True
+    live.event("e", 10, 30, drop_mw=0.005)
+    live.wait(20)
+    snapshot = live.snapshot()
+    require(snapshot.draws.capless[0] and snapshot.run.all(), "caps alone did not meet the event")
+    assert live.leader.ramp.book.standing.ripple_w == 0
+    cluster.network.cut[cluster.servers[0].name] += 1
+    live.wait(snapshot.envelope.standing.heard[0] + 1.5 - snapshot.now)
+    require(not live.snapshot().silent[0], "it already counts as silent")
+    claimed_w = live.leader.ramp.book.standing.ripple_w
+    live.wait(12)
+    assert claimed_w > 0.95 * np.ptp([each.site_w for each in cluster.samples[-60:]]) > 3000
+
+
 @pytest.mark.parametrize("unsure", ["of its resume", "under a new leader"])
 def test_a_cut_off_server_that_may_still_be_slicing_keeps_its_claim(unsure):
     jobs = (JobGroup("work", 12, pause="slice"),)

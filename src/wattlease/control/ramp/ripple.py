@@ -116,9 +116,17 @@ class SiteRipple:
 
     @cached_property
     def _suspects(self) -> Ints:
-        """The silent servers that would slice their own jobs if their caps were stuck."""
+        """The silent servers that would slice their own jobs if their caps were stuck.
+
+        One whose cap has already failed slices as soon as its lease lapses. So it counts before it
+        is called silent, once its lease could lapse while a raise that is ordered now still lands.
+        """
         snapshot, draws = self._snapshot, self._snapshot.draws
-        at = np.flatnonzero(snapshot.silent & snapshot.top_run & draws.sliced)
+        timing = snapshot.inventory.site.timing
+        landed_at = snapshot.now + timing.raise_s + snapshot.ratings.cap_settle_s
+        lapsing = snapshot.envelope.standing.heard < landed_at - (timing.lease_s - timing.spread_s)
+        unheard = snapshot.silent | (lapsing & draws.capless)
+        at = np.flatnonzero(unheard & snapshot.top_run & draws.sliced)
         at = at[draws.high_w[at] > snapshot.inventory.safe_cap_w[at]]
         return at[np.lexsort((draws.rest_w[at] - draws.high_w[at], ~draws.capless[at]))]
 
