@@ -6,13 +6,13 @@ rise that is larger than all the room goes alone, when nothing else is booked.
 """
 
 from bisect import bisect_left
-from math import ceil, sqrt
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats
+from wattlease.control.ramp import unseen_caps
 from wattlease.control.ramp.claims import (
     Cause,
     Course,
@@ -32,7 +32,6 @@ from wattlease.control.ramp.forecast import (
 )
 from wattlease.control.ramp.minute import MinuteWindow
 from wattlease.control.ramp_limit import USABLE, RampWindow
-from wattlease.model.draws import lasting_failed_cap_chance
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -69,7 +68,7 @@ class _Page:
 
     def __init__(self, window: RampWindow, site: Site, now: LeaseTime) -> None:
         self.span_s, self.limit_w = window
-        self.usable_w = min(USABLE * self.limit_w, self.limit_w - _unseen_w(site, self.limit_w))
+        self.usable_w = self.limit_w - unseen_caps.slack_w(site, self.limit_w)
         self.forecast = Forecast(self.span_s, _settling(site.ratings), now)
 
     def rooms_w(self, swings: Swings, ripple_w: float) -> Floats:
@@ -291,17 +290,3 @@ class RampBook:
 
 def _settling(ratings: Ratings) -> Settling:
     return Settling(ratings.pause_settle_s, ratings.cap_settle_s)
-
-
-def _unseen_w(site: Site, limit_w: float) -> float:
-    """What a window's resumes can add where caps failed unseen, on servers that were paused.
-
-    On a small site one such server is more than the usual slack.
-    """
-    failed = lasting_failed_cap_chance(site.ratings)
-    worst_w = 0.0
-    for kind in site.server_types:
-        resumes = limit_w / max(kind.min_cap_w - kind.idle_w, 1.0)
-        surprises = min(ceil(resumes * failed + 4 * sqrt(resumes * failed)), resumes)
-        worst_w = max(worst_w, surprises * (kind.peak_w - kind.min_cap_w))
-    return min(worst_w, limit_w / 2)

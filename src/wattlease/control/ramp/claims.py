@@ -95,7 +95,7 @@ class StandingClaims(NamedTuple):
     ripple_w: float = 0.0
     """Of the slices, from their lowest recent trough to their peak."""
     overdue_w: float = 0.0
-    """Of jobs that have yet to come back from a save, and of caps that are seen to rise late."""
+    """Of jobs that have yet to come back from a save, and of caps that take effect late."""
 
 
 @dataclass(frozen=True)

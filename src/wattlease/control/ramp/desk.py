@@ -29,6 +29,7 @@ from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
 from wattlease.control.ramp.starts import StartClaims
 from wattlease.control.ramp.strays import StraySwings
 from wattlease.control.ramp.swings import HeldSwings, awaited_writes_w, free_swings
+from wattlease.control.ramp.unseen_caps import RetriedCaps
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
@@ -66,6 +67,7 @@ class RampDesk:
         self.strays = StraySwings(inventory, stray_step_w, book.since)
         self._saves = SaveClaims(book, inventory.count)
         self.starts = StartClaims(book, inventory.count)
+        self._retried = RetriedCaps(inventory.count, book.since)
         self._troughs = Troughs(1 + self._raise_s)
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
@@ -177,7 +179,7 @@ class RampDesk:
         standing = StandingClaims(
             swings.claim,
             self._troughs.claim_w(ripple, snapshot.now),
-            self._saves.claimed_w + _late_caps_w(snapshot),
+            self._saves.claimed_w + _late_caps_w(snapshot) + self._retried.claim_w(snapshot),
         )
         self.book.stand(standing, snapshot.ratings, snapshot.now)
         if self.book.minute:
