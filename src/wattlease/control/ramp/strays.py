@@ -2,14 +2,17 @@
 
 Nothing says which of its servers work together, so they count as one gang: by the steps that their
 sum has shown, and until they have been watched, by the declared workloads that they resemble.
+They may also be many jobs, whose steps meet only now and then. So the gang's step is no less than
+what their own steps would add up to by chance.
 """
 
 from collections import deque
+from math import sqrt
 
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO, Floats
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -20,6 +23,42 @@ MEMORY_S = 900.0
 """A step is remembered for this long: longer than the phases of any job that we know of."""
 RESEMBLES = 0.1
 """A server that draws within this share of a workload's low phase may be in that phase."""
+CHANCE_SIGMAS = 4.0
+"""As for the swings of known jobs."""
+SPLIT = 2 / 3
+"""A gang's step is split at random over two samples, which then show this much of its square."""
+
+
+class _OwnSteps:
+    """How each server's draw changes from one sample to the next, while no cap holds it down."""
+
+    def __init__(self, count: int, every_s: float, now: LeaseTime) -> None:
+        self._every_s, self._turned_at = every_s, now
+        self._samples: Floats = np.zeros(count, np.float32)
+        self._mean_square: Floats = np.zeros(count, np.float32)
+        self._shared: Floats = np.zeros(count, np.float32)
+        """The mean product of its change and all the others'. Only gangs make this add up."""
+        self._largest_w: Floats = np.zeros((2, count), np.float32)
+        """Since `_turned_at`, and in the `MEMORY_S` before that."""
+
+    def note(self, at: Ints, change_w: Floats, stray: Mask, now: LeaseTime) -> None:
+        if now > self._turned_at + MEMORY_S:
+            self._largest_w[1], self._turned_at = self._largest_w[0], now
+            self._largest_w[0] = 0
+        for each in (self._samples, self._mean_square, self._shared, self._largest_w):
+            np.multiply(each, stray, out=each)
+        self._samples[at] = np.minimum(self._samples[at] + 1, MEMORY_S / self._every_s)
+        self._mean_square[at] += (change_w**2 - self._mean_square[at]) / self._samples[at]
+        with_others = change_w * (change_w.sum() - change_w)
+        self._shared[at] += (with_others - self._shared[at]) / self._samples[at]
+        self._largest_w[0, at] = np.maximum(self._largest_w[0, at], np.abs(change_w))
+
+    @property
+    def together_w(self) -> float:
+        """The most that they add in a second, however they are divided into jobs."""
+        shared = max(float(self._shared.sum()), 0.0) / SPLIT
+        variance = (float(self._mean_square.sum()) + shared) / min(self._every_s, 1.0)
+        return min(CHANCE_SIGMAS * sqrt(variance), float(self._largest_w.max(axis=0).sum()))
 
 
 class StraySwings:
@@ -32,12 +71,13 @@ class StraySwings:
         self._watched_s: Floats = np.zeros(inventory.count, np.float32)
         self._guesses_w: deque[float] = deque(maxlen=APART + 2)
         """A guess stands until the step that ends it has been seen in full."""
-        self.step_w = 0.0
+        self._own = _OwnSteps(inventory.count, inventory.site.timing.renew_s, now)
+        self.step_w = self._by_chance_w = 0.0
 
     @property
     def shown_w(self) -> float:
-        """The largest step that has been seen within `MEMORY_S` of the last sample."""
-        return self._shown[0][1]
+        """The largest step that the last `MEMORY_S` have shown, or shown to be possible."""
+        return max(self._shown[0][1], self._by_chance_w)
 
     def watch(self, snapshot: SiteSnapshot, draw_w: Floats) -> None:
         inventory, now, stray = self._inventory, snapshot.now, snapshot.allocations.unregistered
@@ -53,6 +93,10 @@ class StraySwings:
         free = steady & (snapshot.cap_w >= inventory.peak_w)
         self._watched_s = (self._watched_s + np.float32(every_s) * free) * stray
         self._guesses_w.append(self._guess_w(stray * draw_w))
+        if len(samples_w) > 1:
+            at = np.flatnonzero(free & ~np.isnan(samples_w[-2]))
+            self._own.note(at, samples_w[-1, at] - samples_w[-2, at], stray, now)
+        self._by_chance_w = min(self._own.together_w, ramp_limit.largest_step_w(inventory.site))
         self.step_w = max(self.shown_w, *self._guesses_w)
         if not stray.any():
             self._samples_w.clear()
