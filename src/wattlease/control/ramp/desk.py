@@ -29,6 +29,7 @@ from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
 from wattlease.control.ramp.starts import StartClaims
 from wattlease.control.ramp.strays import StraySwings
 from wattlease.control.ramp.swings import HeldSwings, awaited_writes_w, free_swings
+from wattlease.control.ramp.undeclared import UndeclaredSwings
 from wattlease.control.ramp.unseen_caps import RetriedCaps
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -65,6 +66,7 @@ class RampDesk:
         self._backlog_w = BACKLOG_S * ramp_limit.largest_step_w(inventory.site)
         self._headroom = RoomUnderLimits(inventory)
         self.strays = StraySwings(inventory, stray_step_w, book.since)
+        self._undeclared = UndeclaredSwings(inventory.count)
         self._saves = SaveClaims(book, inventory.count)
         self.starts = StartClaims(book, inventory.count)
         self._retried = RetriedCaps(inventory.count, book.since)
@@ -163,7 +165,8 @@ class RampDesk:
 
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        return self.book.sure_w_per_s(free_swings(snapshot, self.stray_step_w))
+        swings = free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
+        return self.book.sure_w_per_s(swings)
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
         """The room in a second on which that pace rests."""
@@ -174,7 +177,8 @@ class RampDesk:
     ) -> tuple[HeldSwings, SiteRipple]:
         self._saves.watch(snapshot)
         self.strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
-        swings = HeldSwings(snapshot, self.stray_step_w)
+        self._undeclared.watch(snapshot, self._saves.awaited)
+        swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
         ripple = SiteRipple(snapshot, run, self.stray_step_w)
         standing = StandingClaims(
             swings.claim,

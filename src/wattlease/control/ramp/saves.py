@@ -56,6 +56,12 @@ class SaveClaims:
         """For how much longer it is the rises' turn."""
         self.claimed_w = 0.0
 
+    @property
+    def awaited(self) -> Mask:
+        """The servers whose jobs have yet to come back from a save."""
+        awaited: Mask = self._token != 0
+        return awaited
+
     def watch(self, snapshot: SiteSnapshot) -> None:
         """Follow the saves by the servers' reports, which also show those of an earlier leader."""
         heard = snapshot.responsive & snapshot.current

@@ -19,12 +19,15 @@ from wattlease.model.slices import PERIOD_S
 class HeldSwings:
     """The site's swings under the caps and pauses that are in force."""
 
-    def __init__(self, snapshot: SiteSnapshot, stray_step_w: float) -> None:
+    def __init__(
+        self, snapshot: SiteSnapshot, stray_step_w: float, undeclared_w: Floats | float = 0.0
+    ) -> None:
         self._snapshot = snapshot
         self._cap_w = _cap_in_force_w(snapshot)
-        self._light_w = light_phase_w(snapshot)
+        self._light_w = light_phase_w(snapshot) - undeclared_w
+        self._whole_w = snapshot.step_w + undeclared_w
         at_work = snapshot.top_run | snapshot.draws.sliced
-        self._step_w = between(self._cap_w - self._light_w, 0, snapshot.step_w) * at_work
+        self._step_w = between(self._cap_w - self._light_w, 0, self._whole_w) * at_work
         self.unit_steps_w = snapshot.units.sum(self._step_w + awaited_writes_w(snapshot))
         whole = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
         self._muffled = self.unit_steps_w**2 * _chance_lost_to_slices(snapshot)
@@ -35,7 +38,7 @@ class HeldSwings:
         """The site's swings once each of these raises, and all before it, have landed."""
         snapshot, at = self._snapshot, raises.servers
         cap_w, row = np.maximum(raises.cap_w, self._cap_w[at]), snapshot.units.row[at]
-        step_w = between(cap_w - self._light_w[at], 0, snapshot.step_w[at])
+        step_w = between(cap_w - self._light_w[at], 0, self._whole_w[at])
         freed_w = (step_w - self._step_w[at]).astype(float)
         all_freed_w = np.cumsum(freed_w)
         # A job's raises lie together, so its own part is what has been freed since its first.
@@ -50,9 +53,11 @@ class HeldSwings:
         )
 
 
-def free_swings(snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
+def free_swings(
+    snapshot: SiteSnapshot, stray_step_w: float, undeclared_w: Floats | float = 0.0
+) -> Swings:
     """The site's swings with nothing holding them down."""
-    steps_w = snapshot.units.sum(snapshot.step_w + awaited_writes_w(snapshot))
+    steps_w = snapshot.units.sum(snapshot.step_w + undeclared_w + awaited_writes_w(snapshot))
     return _with_strays(steps_w, snapshot, stray_step_w)
 
 
