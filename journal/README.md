@@ -81,6 +81,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [every-rise-asks](every-rise-asks.md): large gangs, dropped moves, boots, far relays, and the rise that is let through alone.
 - [what-may-follow](what-may-follow.md): five wrong answers of the ramp and of eased limits, and which of them were limits.
 - [ramp-book](ramp-book.md): every rise as a claim in one book, and how the pace came back.
+- [missed-claims](missed-claims.md): five rises that the book could have foreseen, and what room for each costs.
 - [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths.
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.
 - [shared-pace](shared-pace.md): gentle events in different halls take turns, and one that finds none is refused.

@@ -7,7 +7,7 @@ from tests.control.live import LiveSite
 from wattlease_lab.scenario.schema import JobGroup, JobProfile
 
 JOBS, STEP_W, PERIOD_S = 16, 500, 8
-PHASED = JobProfile("phased", "gpu", 5000, 0.5, swing=0.05, swing_period_s=PERIOD_S)
+PHASED = JobProfile("phased", "gpu", 6250, 0.5, swing=0.04, swing_period_s=PERIOD_S)
 
 
 @pytest.mark.parametrize("nodes", [1, 3])
