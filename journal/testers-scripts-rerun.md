@@ -90,3 +90,24 @@ The copy mends the first two, and ends its event as the next save begins. What i
 | --- | --- |
 | `6dd6ba0`, without the check | 22.1 kW, the same 1.47 times the limit that the original showed |
 | `471c87b5` | 11.3 kW, and the same in its control |
+
+## Jobs, servers and connectors, after the leader's rebuild
+
+The scripts of jobs, servers, events, connectors, stores, recovery and histories, with the newest finds, ran at `48cc09ad`: 110 scripts, without their controls, on two or three busy cores each.
+72 passed as written, and 19 more once their set-up was mended. What each asserts is unchanged. None showed a new bug, but 19 prove nothing today.
+
+| mended | the copy |
+| --- | --- |
+| 15 of jobs | has a check, and its counter marks its file when it finishes. Two that drain a server also allow for the rehearsal, for which a drain waits. One of those two first read as a failure |
+| Slurm's exclusions, and the interactive shell | sets Slurm's overtime, without which no job is slowed. The first also waits until its event is on offer |
+| far relays, and the list of amended events | follows insides that have moved |
+
+| no result | why |
+| --- | --- |
+| a booking brought forward; moves in a row | They fail, since they expect a booked drop to follow the load. [The target is now fixed](fixed-target.md). The first showed that the manual's "amend it then" misled: an amendment keeps the baseline, and the manual now says so |
+| seven of recovery | They upgrade a daemon at a time from a release beside which this one does not run |
+| silent BMCs; the next stage; a half-launched gang | Their set-ups do not reach the trigger, as before |
+| a moved job that goes back; boots that take a save's room; checkpoints after an event | They need a check, and were not mended this time |
+| a gang with one spare server | Its ranks count independently, so its checks disagreed. It left the server by failing, which is not what it tests |
+| Slurm's granted preemption | The copy exits with 0, but nothing was preempted |
+| Slurm's dead node, and its ties | The offer that they wait for did not come, in 150 and 60 s. That was not traced |
