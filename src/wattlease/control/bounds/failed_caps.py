@@ -29,7 +29,7 @@ MEAN_STEP = 1e-6
 """The precision of the expected numbers of failures at which one more must be covered."""
 
 
-class Failures(NamedTuple):
+class FallibleCaps(NamedTuple):
     """Some caps that may fail: what each would add, and how likely that is."""
 
     extra_w: Floats
@@ -52,10 +52,10 @@ class CapRisk:
         likely = (self.chance >= COMMON) & (self.extra_w > 0)
         return np.flatnonzero(likely & self.scopes.within(scope))
 
-    def failures(self, scope: int) -> Failures:
+    def failures(self, scope: int) -> FallibleCaps:
         servers = np.flatnonzero((self.expected_w > 0) & self.scopes.within(scope))
         chance = np.broadcast_to(self.chance, self.extra_w.shape)
-        return Failures(self.extra_w[servers], chance[servers])
+        return FallibleCaps(self.extra_w[servers], chance[servers])
 
     @derived
     def expected_w(self) -> Floats:
@@ -82,7 +82,7 @@ class RiskSums(NamedTuple):
     beyond_w: float = 0.0
     variance: float = 0.0
     weighted_w: float = 0.0
-    failures: tuple[Failures, ...] = ()
+    failures: tuple[FallibleCaps, ...] = ()
     """The caps themselves, unless `MANY` are expected to fail."""
 
     @classmethod
@@ -104,7 +104,7 @@ class RiskSums(NamedTuple):
             self.beyond_w + float(beyond_w.sum()),
             self.variance + float(variance.sum()),
             self.weighted_w + float((variance * beyond_w).sum()),
-            (*self.failures, Failures(extra_w, np.full(len(extra_w), chance))),
+            (*self.failures, FallibleCaps(extra_w, np.full(len(extra_w), chance))),
         )
 
     @property
@@ -138,7 +138,7 @@ def likely_failures(mean: float) -> int:
     return _most_failures(mean) if mean < MANY else ceil(mean + SIGMAS * sqrt(mean))
 
 
-def _largest_first_w(failures: Sequence[Failures]) -> float:
+def _largest_first_w(failures: Sequence[FallibleCaps]) -> float:
     """Cover, for each size, for as many failures of at least that size as are not rare.
 
     Going down from the largest, a cap is counted whenever the chances so far call for one more.
