@@ -35,3 +35,11 @@ Each rule was compared with the commit before it, on the same seeds, chosen for 
 | undeclared swings | 20 plain | 0 | the same | the same |
 
 Runs with unregistered jobs lasted 5% longer, from a cold start until they had healed.
+Together the rules add about 0.4 ms to a round at 12,000 servers, under the profiler.
+
+Afterwards 125 plain runs from seed 53401000 passed, and so did 20 of `--large` whose job understates its swing.
+
+## What they do not cover
+
+- A job's first rise above all that it has declared or shown has no claim. Nothing foretells it, unless the job is large enough to be scouted.
+- A resume on which a promise to park rests does not wait for the retried caps' claim, just as it does not wait for a save's.
