@@ -65,6 +65,9 @@ class Limit:
     """If its scope is a rack: the hall in which that lies."""
     amended_s: float | None = None
     """If an amendment gave it its target or its deadline: how long before that deadline."""
+    shed_w: float = 0.0
+    """The part of its drop that was already owed at the time of that amendment."""
+    mandatory: bool = False
 
     @property
     def outer(self) -> int:

@@ -110,7 +110,8 @@ class Glides:
     def _ahead(self, view: SiteSnapshot, pace_w: float) -> list[Limit]:
         """One that follows a lower target in its scope is left out, since its line is higher."""
         commitments, now = self._commitments, view.now
-        slowest_w = pace_w / (view.inventory.halls + 1)
+        # Every scope that has a limit may need its turn in the same stretch of time.
+        slowest_w = pace_w / (1 + view.inventory.halls + len(commitments.on_racks()))
         horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
         near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
         ahead, lowest_w = [], dict[int, float]()

@@ -3,7 +3,7 @@
 A *steep* event asks for more than that pace gives by its deadline, and its drop comes on top of the
 limit. Every other event is *gentle*. The falls of gentle events in different halls or racks add up
 at the site's meter, so they take turns, the first due first. One that would find too little of the
-pace left before its deadline is refused.
+pace left before its deadline is refused, unless it is a mandatory order.
 """
 
 from collections.abc import Iterable, Iterator
@@ -30,7 +30,7 @@ def gentle_w(limit: Limit, view: SiteSnapshot) -> float:
     """The largest drop that is not steep, with as much time as this limit was given."""
     time_s = limit.due + EARLY_S - limit.start + limit.notice_s
     time_s = time_s if limit.amended_s is None else limit.amended_s
-    return ramp_limit.fall_pace_w_per_s(view.inventory.site) * time_s
+    return limit.shed_w + ramp_limit.fall_pace_w_per_s(view.inventory.site) * time_s
 
 
 def is_steep(limit: Limit, view: SiteSnapshot) -> bool:
@@ -115,14 +115,14 @@ class SparePace:
             near = takewhile(lambda x: x.due < horizon, promised)
             self._falls = [self._owed(x) for x in near if not is_steep(x, view)]
 
-    def is_too_little_for(self, drop_w: float, after_s: float = 0.0) -> bool:
+    def is_too_little_for(self, drop_w: float) -> bool:
         """Whether the request would be gentle with this drop, and the pace could not give it."""
-        return self.drop_w(after_s) < drop_w <= gentle_w(self._asked, self._view)
+        return self.drop_w() < drop_w <= gentle_w(self._asked, self._view)
 
     def drop_w(self, after_s: float = 0.0) -> float:
         """The largest gentle drop that fits, if it is asked for `after_s` from now."""
         asked, room_w, begun_w = self._asked, NEVER, 0.0
-        if not ramp_limit.has_minute_limit(self._view.inventory.site):
+        if asked.mandatory or not ramp_limit.has_minute_limit(self._view.inventory.site):
             return room_w
         held = [x for x in self._falls if x.left_s <= 0]
         own = OwedFall(asked, 0.0, asked.due - self._view.now)
