@@ -116,6 +116,14 @@ Two conflicts remain, and there the target wins. A sweep counts them apart, as `
 | An event is over-delivered. | 21 servers with slow caps gave 216% of a drop. With no limit they give 182%. | Cover comes in whole servers. To shed less would risk the target. |
 | A request is shed for and then refused. | The leader died, and the deadline passed. | An urgent event has to be shed before it is promised. |
 
+Both were looked at again, and neither is mended. In 196 fresh runs they were met once each. `tests/known/test_falls_beyond_the_drop.py` shows that either can be several times the limit.
+
+| seed | what happened | an option that was not built, and its risk |
+| --- | --- | --- |
+| 53100124, 107% | Caps took 2.55 s against a rating of 2, so a dozen seemed to have failed. Jobs were paused for them with 9 s still in hand, and then the caps landed. | Wait for a cap's retry while pauses could still land. That spends time which the fault budget may need. |
+| 53000051, 108% | Three halls of ten sliced jobs each needed 3 to 4 kW of room for their ripples, under a limit of 17 kW. Whole jobs were also paused before others were resumed in their place. | Forbid such swaps, and refuse what the ripples would take over the limit. Small sites would lose offers, and jobs their turns. |
+| 53100338, 136% | Half of the agents froze 0.35 s before the request, and did not yet count as silent. The others were shed, and it was refused. | Call the roll before shedding. That only narrows the gap, and takes time on which offers count. To accept before shedding would close it, and give up the servers' confirmation. |
+
 ## Results
 
 `gentle` on real processes, with 12,000 servers on one machine:

@@ -5,7 +5,6 @@ The manual names each kind. A sweep counts them as misses, and no drill is allow
 - An event is over-delivered, since its target comes first, and is steep at the level where it is
   held. Cover comes in whole servers, and on a site of a few dozen the limit may be three of those.
   Only `COVER_JOBS` are excused, or a leader that shed far too much would excuse itself.
-- Events in several scopes are steep only together.
 - Past the fault budget, a request is shed for at once, and then has to be refused.
 """
 
@@ -16,7 +15,7 @@ from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks import minute_ramp
-from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding, MinuteRampTerms
+from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding
 from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
 from wattlease_lab.record import DrillRecord, MeterTrace
 from wattlease_lab.scenario.schema import Scenario
@@ -41,7 +40,7 @@ def set_apart(
         steep = [
             x
             for x in asked
-            if _is_steep_among(_as_held(x, event, record.meter, cover_mw), event, events, ramp)
+            if minute_ramp.is_steep(_as_held(x, event, record.meter, cover_mw), ramp.mw_per_min)
         ]
         given[event.sent.id] = list(_as_given(steep, event, record.meter, cover_mw))
     if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
@@ -67,19 +66,6 @@ def _as_held(fall: AskedFall, event: Exchange, meter: MeterTrace, cover_mw: floa
     held_mw = float(window.power_w(event.sent.part).mean()) / 1e6
     given_mw = min(_before_mw(fall, event, meter) - held_mw, fall.drop_mw + cover_mw)
     return replace(fall, drop_mw=max(fall.drop_mw, given_mw))
-
-
-def _is_steep_among(
-    fall: AskedFall, event: Exchange, events: list[Exchange], ramp: MinuteRampTerms
-) -> bool:
-    """With the deepest fall that each other scope has to make in the same time."""
-    deepest_mw: dict[object, float] = {}
-    for other in (each for each in events if each.sent.part != event.sent.part):
-        for its in ramp.amended.get(other.sent.id, []):
-            if its.sent_s < fall.due_s and fall.sent_s < its.due_s:
-                deepest_mw[other.sent.part] = max(its.drop_mw, deepest_mw.get(other.sent.part, 0.0))
-    together = replace(fall, drop_mw=fall.drop_mw + sum(deepest_mw.values()))
-    return minute_ramp.is_steep(together, ramp.mw_per_min)
 
 
 def _as_given(
