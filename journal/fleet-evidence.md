@@ -66,3 +66,11 @@ The next sweep found two faults, both in a site's table of loads. Both tests are
 Seed 43020044 was the fleet's own. A refusal took 5 s, since a site had just lost its controllers, and two jobs ended meanwhile. The refusal's offer still counted their load, so it was refused when taken at once. It now leaves out whatever load has gone during the talks.
 
 On seeds from 610001, the five weakened rules were caught after 1, 3, 2, 5 and 13 runs, in the order of the table above. Each of those seeds passes with the real code.
+
+## A report that is lost with its leader
+
+In `simulate --fleet --seed 53500228` a site's last report came at 18.02 s. The site lost its controllers at 18.14 s, and the fleet's leader was wiped at 18.21 s. The successor used the logged report of 17.0 s, which was 1.2% lower.
+
+The check allowed for a report that dies with its leader, but counted its 3 s back from the request. So it took that baseline at 18.4 s, and rejected the same one at 21.5 s, though the fleet could have learnt nothing in between. It now counts back from the leader's loss too, and allows only 1.5 s in either case. A planted leader that stops logging reports is caught in the same plan.
+
+Logging each report at once was not built. It would take up to an entry a second for each site, and still lose a report during its commit.

@@ -62,4 +62,4 @@ So one plant can stand for the whole campus. Splitting a hall over machines was 
 | all daemons, without the plants | 8.2 cores |
 | from the start until every site was steady | 344 s |
 
-`48b83f74` passed on seed 930001, with an offer of 32.3 MW. Its first event delivered 115.6%, and lost 9.0%. [The manual](../docs/fleet-drills.md#measured) has the latest run, which lost 10.5% on another seed.
+`48b83f74` passed on seed 930001, with an offer of 32.3 MW. Its first event delivered 115.6%, and lost 9.0%. `c1c761d2` passed on seed 930002, with 32.2 MW, 115.6% and 10.5%. [The manual](../docs/fleet-drills.md#measured) has the latest run.

@@ -11,10 +11,10 @@ from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.links import BaselineReport, LinkWatch
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.checks.windows import Exchange, exchanges
-from wattlease_lab.record import DrillRecord
+from wattlease_lab.record import DrillRecord, FaultLine
 
-UNLOGGED_S = 3.0
-"""A report that reached the fleet's leader this lately may have been lost with that leader."""
+UNLOGGED_S = 1.5
+"""A report that reached the fleet's leader this lately need not be in its log yet."""
 ROUNDING_W = 1e-3
 UNLOGGED_SHARE = 0.004
 """A baseline that has moved by less than this need not have been logged again."""
@@ -38,7 +38,7 @@ def check(
             used = max((x for x in heard if x.baseline_w == stake.baseline_w), default=None)
             if used is None:
                 problems.append(f"has a figure that {site} never reported")
-            elif in_budget and _is_stale(used, link, event):
+            elif in_budget and _is_stale(used, link, event, record):
                 problems.append(f"rests on {site}'s report of {used.made_s:.1f} s, not its newest")
             elif used.spans and (
                 off := off_the_truth(meters[site], None, servers, used.spans, used.range_w)
@@ -64,7 +64,7 @@ def check_refusals(
             figures_w = [0.0] * (number in leavers) + [
                 each.baseline_w
                 for each in heard
-                if not _is_stale(each, link, event)
+                if not _is_stale(each, link, event, record)
                 and not (
                     each.spans and off_the_truth(meter, None, servers, each.spans, each.range_w)
                 )
@@ -76,7 +76,18 @@ def check_refusals(
             yield Finding("target", f"{event.sent.id}: {problem}")
 
 
-def _is_stale(used: BaselineReport, link: LinkWatch, event: Exchange) -> bool:
-    known = (report for at_s, report in link.heard() if at_s < event.sent.t_s - UNLOGGED_S)
+def _is_stale(used: BaselineReport, link: LinkWatch, event: Exchange, record: DrillRecord) -> bool:
+    """A report that was lost with a leader stays unknown, however long its site is then silent."""
+    losses_s = [
+        fault.t_s
+        for fault in record.lines(FaultLine)
+        if (fault.target, fault.phase) == ("fleet_leader", "begin")
+    ]
+    known = (
+        report
+        for at_s, report in link.heard()
+        if at_s < event.sent.t_s - UNLOGGED_S
+        and not any(0 <= lost_s - at_s < UNLOGGED_S for lost_s in losses_s)
+    )
     newest = max([used, *known])
     return not isclose(newest.baseline_w, used.baseline_w, rel_tol=UNLOGGED_SHARE)
