@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from functools import lru_cache
 from math import inf
 from typing import Annotated, NamedTuple, cast
 
@@ -25,6 +27,8 @@ from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
+KEPT_RULES = 4096
+"""Each pass asks for every job's rule several times, and most jobs have one of a few."""
 
 
 class Pausing(NamedTuple):
@@ -76,6 +80,7 @@ class JobRules:
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
         self._workloads = WorkloadChooser(site)
+        self._kept_rule = lru_cache(KEPT_RULES)(self._rule_of)
 
     def spec(self, job: QueueEntry, server_type: str, servers: int) -> JobSpec | None:
         """None if the site declares no workload for this type of server."""
@@ -138,7 +143,7 @@ class JobRules:
     def complaint(self, job: QueueEntry) -> str | None:
         """Why the job's comment is ignored."""
         try:
-            self._comment(job)
+            self._comment(job.comment)
         except ValueError as error:
             return str(error)
         return None
@@ -150,16 +155,20 @@ class JobRules:
         return msgspec.structs.replace(rule, **counted._asdict())
 
     def _own_rule(self, job: QueueEntry) -> Rule:
+        found = _COMMENT.search(job.comment)
+        return self._kept_rule(job.partitions[:1], job.qos, found[0] if found else "")
+
+    def _rule_of(self, partitions: tuple[str, ...], qos: str, comment: str) -> Rule:
         settings = self._settings
         rule = settings.default
-        for partition in job.partitions[:1]:
+        for partition in partitions:
             rule = rule.under(settings.partitions.get(partition, Rule()))
-        rule = rule.under(settings.qos.get(job.qos, Rule()))
-        if not self.complaint(job):
-            rule = rule.under_owners(self._comment(job), settings.max_comment_weight)
+        rule = rule.under(settings.qos.get(qos, Rule()))
+        with suppress(ValueError):
+            rule = rule.under_owners(self._comment(comment), settings.max_comment_weight)
         # Slurm may tell any job to end, and a frozen one could not save before it was killed.
         return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 
-    def _comment(self, job: QueueEntry) -> Rule:
-        rule = read_comment(job.comment) if self._settings.comments else Rule()
+    def _comment(self, comment: str) -> Rule:
+        rule = read_comment(comment) if self._settings.comments else Rule()
         return rule.checked(self._site)
