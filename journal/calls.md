@@ -26,3 +26,18 @@ mends one request each.
 nothing is logged, so the client still sends the riskier changes to one controller at a time.
 
 **Cost.** An entry that decides a call is 30 bytes longer. An error takes one commit. Each call stays in the ledger for about 70 s.
+
+## The simulator's clients named no call
+
+**46040038** (`--minute-ramps`) ended with a job "queued though it would fit". I suspected the minute's ramp, and then the shunning of a server on which the job had failed. It was neither: the one free server was drained.
+The operator's drain had gone first to a frozen controller, and then to the leader, at 39.0 s. The operator ended it at 54.0 s. At 55.1 s the frozen controller woke, and passed its copy on.
+
+Real daemons have two guards against that, the call's id and the check for a stall. The simulator had neither, since both begin above the cores that it runs. So the fault was the simulator's, and the leader was right to leave the job queued.
+
+| option | verdict |
+| --- | --- |
+| Let the check pass over drained servers | It would also pass a leader that forgot the end of a drain |
+| Give every change a call, or model the check for a stall | Late copies of events and of new jobs would no longer reach the leader, and they must be harmless by their own ids |
+| **Give a call to each change that may not be resent freely** | Chosen. The check is as it was, and random runs now also go through the log of calls |
+
+The seed had begun to pass by chance, after an unrelated change to the leader, so `test_clients.py` tests the cause directly.

@@ -22,7 +22,7 @@ from wattlease_lab.record import Line
 
 SYNC_S = (0.001, 0.008)
 SNAPSHOT_S = 0.02
-_CLIENT = Caller("simulator", "read")
+CLIENT = Caller("simulator", "read")
 
 Core = TypeVar("Core", bound=LogReplica[Any, Any, Any])
 Process = TypeVar("Process", bound="ReplicaProcess[Any]")
@@ -142,7 +142,7 @@ class ReplicaProcess(SimProcess, Generic[Core]):
         self.core.receive(sender, message, self.clock.read())
 
     def request(
-        self, request: Request, reply: Callable[[Outcome], None], caller: Caller = _CLIENT
+        self, request: Request, reply: Callable[[Outcome], None], caller: Caller = CLIENT
     ) -> None:
         def answer(outcome: Outcome) -> None:
             self.effect()
