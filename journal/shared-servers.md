@@ -24,6 +24,20 @@ that it was in a gang. `in_gang` now says so.
 
 The added jobs have the workload and the `pause` of the job that they join. The plant has no Slurm, so it runs each shared server as one program of its own.
 
+### At full size
+
+The same with `--scale 1`, on seed 1. Both runs took their whole offers and kept them.
+
+| | jobs in the ledger | mean offer, MW | least, MW | cover for the ripple, kW |
+| --- | --- | --- | --- | --- |
+| each server to itself | 4,000 | 17.97 | 17.95 | 269 |
+| three more jobs on every server | 11,700 | 17.90 (99.6%) | 17.89 (99.7%) | 332 |
+
+The whole difference is the ripple's cover. The leader needed no change.
+
+The run did show a cost in the Slurm adapter. With 39,100 running jobs, one pass of its registry took 1.46 s of CPU, and it polls every second. Two thirds of that went on reading each job's comment four times.
+The rule is now kept by partition, QOS and the comment's `wattlease:` word, and a pass takes 0.67 s. The rest builds every server's part afresh, and was left. `squeue` and the adapter's other steps were not timed at this size.
+
 ## Tenants that may not be paused
 
 The measured stop shows what they draw, but at one moment, and an inference service is quiet at some moments. So the adapter also declares their share, and bounds use the larger of the two.
