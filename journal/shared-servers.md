@@ -33,7 +33,7 @@ The same with `--scale 1`, on seed 1. Both runs took their whole offers and kept
 | each server to itself | 4,000 | 17.97 | 17.95 | 269 |
 | three more jobs on every server | 11,700 | 17.90 (99.6%) | 17.89 (99.7%) | 332 |
 
-The whole difference is the ripple's cover. The leader needed no change.
+The whole difference is the ripple's cover. The leader needed no change. The chained layout has no figure at full size: its run was stopped a third of the way through.
 
 The run did show a cost in the Slurm adapter. With 39,100 running jobs, one pass of its registry took 1.46 s of CPU, and it polls every second. Two thirds of that went on reading each job's comment four times.
 The rule is now kept by partition, QOS and the comment's `wattlease:` word, and a pass takes 0.67 s. The rest builds every server's part afresh, and was left. `squeue` and the adapter's other steps were not timed at this size.
