@@ -87,3 +87,9 @@ In the other, a new leader guessed a dead server at its safe cap for the 3.5 s u
 - Power between two readings was their mean, and the load was the later one's. A job that ended during a failover was thus half in the baseline, and could never be seen to go. Both are means now.
 - A new job was first guessed from the middle of its rise, at 43% of its draw. Probes then kept it from ever being read at ease, while baselines counted it in full, so the difference seemed to have gone.
   Its agent's figure now replaces a low guess too, and not only a missing one.
+
+## A first guess at the cap
+
+In seed 44 a job was restarted during an event, under the lowest cap. Its first figure was guessed while that cap settled, at 606 W where it wanted 756 W, so 144 W seemed to have gone.
+A job at its cap is given its workload's usual draw, but that was done only when a reading outgrew its figure, and a figure at the cap is never outgrown.
+Now it is also done for a job that has never been read at ease, and whose figure is no more than its cap. One that was moved with a higher figure of its own keeps that.

@@ -148,3 +148,17 @@ def test_a_cap_at_a_jobs_declared_draw_is_no_fall_if_the_table_knows_that_it_wan
     capped = dataclasses.replace(view, cap_w=view.draws.high_w)
     assert after_readings(table, capped, held, 1.0).load_w == pytest.approx(table.load_w)
     assert after_readings(table, view, held, 1.0).load_w.min() < 1.12 * JOB_W
+
+
+def test_a_first_guess_that_is_only_a_jobs_cap_gives_way_to_its_workloads_usual_draw():
+    live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),))
+    live.take_offer("e", 10)
+    live.wait(16)
+    view, held = live.snapshot(), live.leader.history.held
+    table = restored(LoadRows(), view, live.leader.ledger.state.jobs)
+    new = np.arange(8) == np.argmin(view.estimate_w)
+    view = dataclasses.replace(view, measured=~new)
+    guessed_w = np.where(new, view.cap_w - GPU.idle_w, JOB_W)
+    assert guessed_w.min() < 0.9 * JOB_W
+    table = dataclasses.replace(table, load_w=guessed_w, read=~new)
+    assert after_readings(table, view, held, 1.0).load_w[new] == pytest.approx(JOB_W, rel=0.02)

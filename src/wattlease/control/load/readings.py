@@ -80,6 +80,7 @@ def after_readings(
     # One that is right at its cap, or has never been let run, wants more than it has shown.
     stifled = outgrown & (snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w)
     stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
+    stifled |= at_work & ~free & ~table.read & _guessed_at_its_cap(snapshot, load_w)
     if len(at := np.flatnonzero(stifled & ~stray)):
         load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
     load_w *= ~stray | snapshot.allocations.unregistered | snapshot.silent
@@ -132,6 +133,12 @@ def _unrestrained(table: LoadTable, snapshot: SiteSnapshot, at_work: Mask) -> Ma
     loose = (cap_w + 1 > wanted_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
     loose[snapshot.smoothed.servers[~snapshot.smoothed.found]] = False  # It is being scouted.
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
+
+
+def _guessed_at_its_cap(snapshot: SiteSnapshot, load_w: Floats) -> Mask:
+    """Its reading and its figure are both at its cap, so the one can never outgrow the other."""
+    cap_w, figure_w = snapshot.cap_w, snapshot.inventory.idle_w + load_w
+    return (snapshot.estimate_w > (1 - NOISE) * cap_w) & (figure_w < (1 + NOISE) * cap_w)
 
 
 def _at_an_old_cap(table: LoadTable, snapshot: SiteSnapshot) -> Mask:
