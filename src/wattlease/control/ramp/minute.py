@@ -13,6 +13,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, between, excess, fitting, select
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
+from wattlease.control.ramp.hindsight import Hindsight
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import (
     LARGEST_STEP,
@@ -56,6 +57,7 @@ class MinuteWindow:
         """A rise shows in the leader's readings within this long of its beginning."""
         self._levels: deque[tuple[LeaseTime, float]] = deque()
         """About one for each second, oldest first."""
+        self._hindsight = Hindsight(self._shown_s)
         self._read_at = -np.inf
         """When a level was last more than a guess."""
         self._level_w = np.inf
@@ -67,6 +69,7 @@ class MinuteWindow:
         """The servers' power before this leader's first look, and its unread part, oldest first."""
         for at, level_w, unread_w in levels:
             self._record(level_w, unread_w, at)
+            self._hindsight.inherit(at, level_w, unread_w)
 
     def follow(self, view: SiteSnapshot) -> None:
         # A job that has never run freely may want all that a new cap allows.
@@ -78,6 +81,12 @@ class MinuteWindow:
         # Readings show a fall late, and a mean that is put too high would make too much room.
         level_w = min(float(present_w.sum(dtype=float)), total_w)
         self._record(level_w, float(present_w[view.silent].sum(dtype=float)), now)
+        envelope = view.envelope
+        unread = self._hindsight.revise(
+            now, bound_w, view.silent, envelope.metered, envelope.standing.heard
+        )
+        counted_w = float(select(unread, bound_w, present_w).sum(dtype=float))
+        self._hindsight.record(now, min(counted_w, total_w))
         self._unordered = [each for each in self._unordered if now < each[0]]
         self._level_w = total_w + sum(rise_w for _, rise_w in self._unordered)
 
@@ -138,6 +147,7 @@ class MinuteWindow:
         if not self._levels:
             return 0.0
         at, level_w = np.array(self._levels).T
+        level_w = np.minimum(level_w, self._hindsight.levels_w(at))
         first, count = at.searchsorted(at - MEAN_S, side="right"), np.arange(1, len(at) + 1)
 
         def means(values: Floats) -> Floats:
