@@ -58,6 +58,23 @@ each other added up to 1.07 of what 15 s allow. They now count what has lately f
 A gang of 20 that was the whole site came back in one stride, 2.9 times the limit, until strides were
 held to a tenth of it.
 
+### A fall that is learnt of late
+
+Two random plans rose too fast inside the fault budget, each just after a silent agent came back.
+Those servers were already low, but the leader had counted them high. On their return the counted
+level fell while the true meter stayed flat. The window took that for a dip, and let real rises undo it.
+
+| option | verdict |
+| --- | --- |
+| Record silent servers at their least draw. | Not built. The gap to their counted draw would block every rise while they stay silent. |
+| Lower the window's own levels. | Not built. Probes read those to learn what has lately fallen, and would miss a real fall at a lease's end. |
+| **Keep a second series for rises, in which an unread server's fall is dated to when it was last heard.** | Chosen. Its price is that a real fall at a lease's end also makes no room for a quick return. |
+
+| plan | true rise, before | now | the whole run, before | now |
+| --- | --- | --- | --- | --- |
+| 51010269, from 33 to 49 s | 10.5 kW | 7.0 kW | 115% of the limit | passes |
+| 46040206, from 54 to 78 s | 10.4 kW | 6.9 kW | 109% | passes |
+
 ## Events
 
 A glide is one more limit for the planner, which nobody was promised. It ends one lead before the
