@@ -24,6 +24,8 @@ LEAST_REACH_S = 0.05
 LONGEST_GRACE_S = 0.2
 """An excess that is already due is cut within this, however slow pauses are."""
 ROUNDS = 20
+LEAST_SAVING_W = 1e-3
+"""Less than this is an error of rounding."""
 
 
 def _is_taken_in_part(snapshot: SiteSnapshot, plan: Plan, row: int, spare_w: float) -> bool:
@@ -122,14 +124,50 @@ class Shed:
         ):
             if self._lower_cheapest(levels, servers, lowest_w, lower):
                 return
-        self._pause(pausable)
-        self.cap(inside)
+        if ramp_limit.has_minute_limit(snapshot.inventory.site):
+            self._lower_on_trust(levels, inside, pausable)
+        else:
+            self._pause(pausable)
+            self.cap(inside)
         if self._can_wait(levels):
             return
         # The promise outranks the ramp limit.
         if (too_tall := snapshot.allocations.pausable & inside & ~pausable).any():
             broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
             self._lower_cheapest(broken, too_tall, paused_w, self._pause)
+
+    def _lower_on_trust(self, levels: Levels, inside: Mask, pausable: Mask) -> None:
+        """Cover the excess with caps that may land too late, and again with such pauses.
+
+        Each of these lands in the end, so to give them all would be a fall of the whole scope. A
+        silent server gets none: it would obey when it came back, however long after the limit.
+        """
+        view, units, scope = self._snapshot, self._snapshot.units, levels.limit.scope
+        if (excess_w := self.excess_w(levels)) <= 0:
+            return
+        draws = view.draws.as_rated
+        obeyed_w = draws.level_w(view.top_cap_w, view.top_run)
+        for servers, run, lowest_w, lower in (
+            (inside, True, draws.level_w(view.least_cap_w, self.run), self.cap),
+            (pausable, False, draws.stopped_w(view.inventory.min_cap_w), self._pause),
+        ):
+            ordered_w = draws.level_w(self.cap_w, self.run)
+            uncounted_w = excess(np.minimum(obeyed_w, self._worst(levels)[1]) - self.level_w())
+            coming_w = view.inventory.total(
+                uncounted_w * view.controlled * (self.run == run), scope
+            )
+            saved_w = excess(ordered_w - lowest_w) * (servers & view.controlled)
+            needed_w = excess_w + levels.band_w - coming_w
+            lower(self._cheapest(units.sum_within(saved_w, scope), needed_w))
+
+    def _cheapest(self, saved_w: Floats, needed_w: float) -> Mask:
+        """The servers of just enough units, those that are worth least a watt first."""
+        view, useful = self._snapshot, np.flatnonzero(saved_w > LEAST_SAVING_W)
+        value = view.units.value * np.exp(view.favours.by_unit(view.allocations))
+        useful = useful[np.argsort(value[useful] / saved_w[useful], kind="stable")]
+        jobs = np.zeros(view.units.count, bool)
+        jobs[useful[: enough(saved_w[useful], needed_w)]] = True
+        return view.units.servers(jobs)
 
     def _can_wait(self, levels: Levels) -> bool:
         """For caps that were ignored to be tried again. Others could still land after that."""
@@ -148,7 +186,6 @@ class Shed:
         snapshot, units = self._snapshot, self._snapshot.units
         last_w, eagerness = NEVER, 1.0
         untried = servers & snapshot.controlled
-        value = units.value * np.exp(snapshot.favours.by_unit(snapshot.allocations))
         for _ in range(ROUNDS):
             worst_w, reached_w = self._worst(levels)
             if (excess_w := worst_w - levels.ceiling_w) <= 0:
@@ -157,14 +194,9 @@ class Shed:
             eagerness = 2 * eagerness if excess_w > 0.7 * last_w else 1.1
             last_w = excess_w
             saved_w = units.sum_within(excess(reached_w - lowest_w) * untried, levels.limit.scope)
-            useful = np.flatnonzero(saved_w > 1e-3)
-            if not len(useful):
+            if not (saved_w > LEAST_SAVING_W).any():
                 break
-            useful = useful[np.argsort(value[useful] / saved_w[useful], kind="stable")]
-            needed_w = (excess_w + levels.band_w) * eagerness
-            jobs = np.zeros(units.count, bool)
-            jobs[useful[: enough(saved_w[useful], needed_w)]] = True
-            lower(chosen := units.servers(jobs))
+            lower(chosen := self._cheapest(saved_w, (excess_w + levels.band_w) * eagerness))
             untried &= ~chosen
         return False
 
