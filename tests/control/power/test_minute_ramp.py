@@ -235,3 +235,29 @@ def test_an_event_that_is_accepted_while_many_servers_are_silent_is_kept(leases_
     live, answer = event_with_half_silent(15 if leases_run else 200, failover)
     live.assert_kept(answer)
     assert largest_change_mw(live) <= LIMIT_MW
+
+
+def silence_all(live, for_s):
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.wait(for_s)
+    live.cluster.network.cut.clear()
+
+
+@pytest.mark.parametrize("before_due_s", [13, 25])
+def test_servers_that_come_back_late_in_a_glide_catch_up_within_the_limit(before_due_s):
+    live = gentle_site()
+    answer = live.event("e", 10, hold_s=200, notice_s=220, drop_mw=0.05)
+    live.wait(100)
+    silence_all(live, 130 - before_due_s)
+    live.wait(120)
+    assert live.power_mw() <= answer.target_mw
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_a_short_silence_in_a_glide_costs_no_target():
+    live = gentle_site()
+    answer = live.event("e", 10, hold_s=10, notice_s=120, drop_mw=0.025)
+    live.wait(60)
+    silence_all(live, 8)
+    live.assert_kept(answer)
+    assert largest_change_mw(live) <= LIMIT_MW

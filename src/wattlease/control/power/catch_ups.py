@@ -3,7 +3,7 @@
 While they were out of reach, the scope could not keep to its glide. To take the whole gap from the
 first servers that answer would break the minute's limit, which holds whatever fails. A target is
 not promised that far past the fault budget, so it gives way: a limit that sinks evenly stands in
-for it, until little is left to shed.
+for it and for its glide, until little is left to shed.
 
 A target never gives way while the servers that answer can meet it. Admission counts silent servers
 in the same way, so those that were silent when an event was accepted do not loosen it.
@@ -51,11 +51,15 @@ class CatchUps:
         self.stand_ins: dict[LimitId, Limit] = {}
         """By limit that is not being kept: what the governor works to in its place."""
 
-    def step(self, view: SiteSnapshot, governed: list[Limit]) -> None:
+    def step(self, view: SiteSnapshot, governed: list[Limit], ahead: list[Limit]) -> None:
+        """`ahead` has the limits whose glides may have begun."""
         last, now, site = self._aims_w, view.now, view.inventory.site
-        lost = bool(governed) and are_many(_lost(view), view)
-        gentle = (x for x in governed if not is_steep(x, view))
-        behind = [x for x in gentle if x.identity in last or (lost and is_out_of_reach(x, view))]
+        begun = {x.identity for x in governed}
+        limits = governed + [x for x in ahead if x.identity not in begun]
+        lost = bool(limits) and are_many(_lost(view), view)
+        gentle = (x for x in limits if not is_steep(x, view))
+        stalled = (x for x in gentle if x.identity in last or (lost and is_out_of_reach(x, view)))
+        behind = [x for x in stalled if x.identity in begun or _is_too_late(x, view)]
         pace_w = ramp_limit.fall_pace_w_per_s(site) / max(len({x.scope for x in behind}), 1)
         usual_w, self._aims_w, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
         for limit in behind:
@@ -89,6 +93,12 @@ def is_out_of_reach(limit: Limit, view: SiteSnapshot) -> bool:
     """Whether its target needs more from silent servers than their ending leases will give."""
     missed = view.silent & ~view.inventory.shadow & view.inventory.within(limit.scope)
     return bool(missed.any()) and reachable_w(limit, view) > limit.target_w
+
+
+def _is_too_late(limit: Limit, view: SiteSnapshot) -> bool:
+    """Whether the usual pace would miss its deadline, even with all of its lead used up."""
+    gap_w = Shed(view).settled_w(levels(unhurried(limit, view), view)) - limit.target_w
+    return gap_w > ramp_limit.fall_pace_w_per_s(view.inventory.site) * (limit.due - view.now)
 
 
 def _lost(view: SiteSnapshot) -> Mask:

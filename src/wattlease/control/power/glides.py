@@ -72,7 +72,7 @@ class Glides:
         governed, stand_ins = self._commitments.governed(now), self._catch_ups.stand_ins
         if not (self.limits or stand_ins):
             return governed
-        limits = [stand_ins.get(each.identity, each) for each in governed]
+        limits = [*({each.identity: each for each in governed} | stand_ins).values()]
         limits += (glide for glide in self.limits if glide.id not in self.behind)
         return sorted(limits, key=lambda each: each.due)
 
@@ -85,17 +85,21 @@ class Glides:
         now, version = view.now, self._commitments.version
         if not ramp_limit.has_minute_limit(site := view.inventory.site):
             return
-        self._catch_ups.step(view, self._commitments.governed(now))
-        if now < self._stepped_at + STEP_S and version == self._version:
+        pace_w = ramp_limit.fall_pace_w_per_s(site)
+        if sinks := now >= self._stepped_at + STEP_S or version != self._version:
+            self.ahead = self._ahead(view, pace_w)
+        self._catch_ups.step(view, self._commitments.governed(now), self.ahead)
+        if not sinks:
             return
         step_s = min(now - self._stepped_at, 2 * STEP_S)
         self._stepped_at, self._version = now, version
-        self.ahead = self._ahead(view, pace_w := ramp_limit.fall_pace_w_per_s(site))
         kept = self._unders_w.items()
         self._unders_w = {name: its for name, its in kept if now < its[0] + REPLAN_S}
         heights = {limit.identity: self._height(limit, view) for limit in self.ahead}
         self._heights, lowest = {}, dict[int, Limit]()
         for limit, room_w in self._rooms_w(view, heights, pace_w, step_s):
+            if limit.identity in self._catch_ups.stand_ins:
+                continue  # If it catches up in time, its line begins afresh where the scope is.
             its = heights[limit.identity]
             aim_w = max(its.end_w + room_w, _least_w(limit, view, its.level_w - pace_w * step_s))
             if aim_w > its.present_w + REACH_S * pace_w:
