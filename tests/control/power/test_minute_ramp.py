@@ -261,3 +261,16 @@ def test_a_short_silence_in_a_glide_costs_no_target():
     silence_all(live, 8)
     live.assert_kept(answer)
     assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_a_raise_just_before_every_controller_is_lost_does_not_put_off_the_fall():
+    live = gentle_site()
+    answer = live.event("e", 70, hold_s=20, drop_mw=0.012)
+    live.wait(live.seconds(answer.end) - live.world.t_s)
+    held_mw, table = live.power_mw(), live.leader.server_table
+    while not table.rise_cap_w.any():
+        live.wait(0.01)
+    live.wait(0.05)
+    kill(live.cluster.controllers)
+    live.wait(15)
+    assert live.power_mw() <= held_mw - LIMIT_MW / 2 * 5 / 60

@@ -31,6 +31,8 @@ from wattlease.model.timing import LeaseTime
 EVERY_S = 1.0
 WORTH_SENDING_S = 1.0
 """New graces cost every relay a table, so they wait until one has moved by this much."""
+WORTH_HURRYING_S = 2.0
+"""Raises that would take less to fall again wait for the next choice, as an even climb's do."""
 
 
 @dataclass(eq=False)
@@ -47,6 +49,8 @@ class Stagger:
         self.ceilings = CeilingKeeper(self.server_table, self.decisions)
         self._unsent: Graces | None = None
         """Those that wait for the log. They go out together, or two units would share a turn."""
+        self._queued_w: Floats | None = None
+        """What each server was bound for when the newest graces were worked out."""
 
     def tick(self, view: SiteSnapshot, ahead: list[Limit], any_begun: bool) -> None:
         """`ahead` has the limits that will soon be due, the first due first."""
@@ -60,10 +64,28 @@ class Stagger:
             new = graces_for(view, graces, ahead, fresh_w)
             if not graces.chosen or np.abs(new.extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
                 self._unsent = new
+            self._queued_w = view.likely.level_w(view.cap_w, view.run)
             self._forget_former_grace(now)
         if self._unsent and self.ceilings.allows_graces(self._unsent.extra_s, view):
             self.server_table.stagger(graces.replaced_by(self._unsent, now))
             self._unsent = None
+
+    def follow_raises(self, view: SiteSnapshot) -> None:
+        """Bring turns forward for the raises that have just been ordered, to go out with them.
+
+        A leader that was lost before its next choice would leave the site to fall from too high.
+        """
+        table, site = self.server_table, view.inventory.site
+        if table.graces is None or self._queued_w is None or not table.raise_from.any():
+            return
+        ordered_w = view.likely.level_w(view.cap_w, view.run)
+        ordered_w = select(table.raise_from != 0, view.likely.running_w(table.cap_w), ordered_w)
+        risen_s = (ordered_w - self._queued_w) * ~view.silent / ramp_limit.fall_pace_w_per_s(site)
+        if table.graces.chosen and risen_s.sum() >= WORTH_HURRYING_S:
+            self._queued_w = ordered_w
+            sooner = _brought_forward(table.graces, risen_s, view.silent)
+            table.stagger(table.graces.replaced_by(sooner, view.now))
+            self._unsent = self._unsent and _brought_forward(self._unsent, risen_s, view.silent)
 
     def _forget_former_grace(self, now: LeaseTime) -> None:
         """Once no lease from before this term can be left, the log need not allow for any."""
@@ -106,6 +128,16 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: f
     extra_s = np.where(kept, left_s, extra_s)
     taper_s = np.minimum(np.where(kept, given.taper_s, taper_s), extra_s)
     return given._replace(extra_s=extra_s, taper_s=taper_s, held_s=np.where(kept, held_s, extra_s))
+
+
+def _brought_forward(given: Graces, risen_s: Floats, silent: Mask) -> Graces:
+    """Each turn ends sooner by what has risen behind it. No grace grows, so none needs the log."""
+    order = np.argsort(given.extra_s, kind="stable")
+    sums_s = np.cumsum(risen_s[order], dtype=float)
+    last = given.extra_s[order].searchsorted(given.extra_s, side="right") - 1
+    extra_s = excess(given.extra_s - excess(sums_s[-1] - sums_s[last]) * ~silent)
+    taper_s, held_s = np.minimum(given.taper_s, extra_s), np.where(silent, given.held_s, extra_s)
+    return given._replace(extra_s=extra_s, taper_s=taper_s, held_s=held_s)
 
 
 def _of_the_silent(view: SiteSnapshot, given: Graces) -> tuple[Mask, Floats, Floats]:
