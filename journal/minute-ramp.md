@@ -141,6 +141,26 @@ Both were looked at again, and neither is mended. In 196 fresh runs they were me
 | 53000051, 108% | Three halls of ten sliced jobs each needed 3 to 4 kW of room for their ripples, under a limit of 17 kW. Whole jobs were also paused before others were resumed in their place. | Forbid such swaps, and refuse what the ripples would take over the limit. Small sites would lose offers, and jobs their turns. |
 | 53100338, 136% | Half of the agents froze 0.35 s before the request, and did not yet count as silent. The others were shed, and it was refused. | Call the roll before shedding. That only narrows the gap, and takes time on which offers count. To accept before shedding would close it, and give up the servers' confirmation. |
 
+## Three causes that random plans found
+
+| plan | before | cause | rule now |
+| --- | --- | --- | --- |
+| 51010108 | 253% of the limit | With every cap at its lowest, a hall was 16 W over its ceiling. No pause was sure to land in time, so the last resort paused all ten servers. | The last resort covers the excess once with caps and once with pauses, and counts those that are on their way. |
+| 51010123 | 219% | The same last resort paused six silent servers for 625 W. They obeyed 37 s after the event had ended. | It leaves silent servers alone. One that returns in time is lowered by the next round. |
+| 44000164 | 231% | A catch-up knew only limits for which shedding had begun. When the servers returned, shedding could wait again, so the catch-up was forgotten and the glide took the whole gap. | A limit that is still gliding catches up too, while the usual pace would miss its deadline. |
+| 46040164 | under half of the pace | The first raise after an event was 400 W, or 11 s of the pace. Every controller was lost before the next choice of graces. | A raise shortens the graces in the same table. |
+
+All four now pass, though 51010108 still counts as a steep request. The first guess was that the two plans with lost
+relays had one cause, at the relays' return. In 51010123 the orders were a minute old by then.
+
+| option | verdict |
+| --- | --- |
+| Catch up whenever a glide was out of reach. | Not built. A silence of 8 s would then cost a target that the lead has room for. |
+| Choose graces as if all the room for rises were used. | Not built. Every outage would begin with a step of a tenth of the limit. |
+| Choose graces afresh after each raise. | Not built. A longer grace waits for the log, and the raise would not. Shortening alone needs no entry. |
+
+The last resort has a price. Where no bound shows that a target is met, fewer slow pauses are tried, so luck helps less.
+
 ## Results
 
 `gentle` on real processes, with 12,000 servers on one machine:
