@@ -75,6 +75,13 @@ level fell while the true meter stayed flat. The window took that for a dip, and
 | 51010269, from 33 to 49 s | 10.5 kW | 7.0 kW | 115% of the limit | passes |
 | 46040206, from 54 to 78 s | 10.4 kW | 6.9 kW | 109% | passes |
 
+### A fall that has only been ordered
+
+In plan 53000112, with no fault in force, power rose by 10 kW in 5 s, which counted as 132% of the limit.
+A glide was swapping jobs. Those that it paused ran on to their safe points, while those that it resumed rose at once.
+The window had counted each pause from its order, and so granted three resumes on room that was not there.
+A fall now makes room when its server reports it. An ordinary cap or pause is usually reported before the next round.
+
 ## Events
 
 A glide is one more limit for the planner, which nobody was promised. It ends one lead before the

@@ -50,6 +50,16 @@ def bound_for_w(view: SiteSnapshot) -> Floats:
     return select(moving, view.likely.level_w(view.cap_w, view.run), steady_w(view))
 
 
+def unlanded_w(view: SiteSnapshot) -> Floats:
+    """Each server's fall that has been ordered, and that it has yet to report.
+
+    The order may be lost, or its job may run on for a long time to a safe point.
+    """
+    standing, level_w = view.envelope.standing, view.likely.level_w
+    reported_w = level_w(np.maximum(view.cap_w, standing.cap_w), view.run | standing.running)
+    return excess(reported_w - level_w(view.cap_w, view.run)) * view.controlled
+
+
 class MinuteWindow:
     def __init__(self, site: Site) -> None:
         self._limit_w = ramp_limit.minute_w(site)
@@ -62,6 +72,8 @@ class MinuteWindow:
         """When a level was last more than a guess."""
         self._level_w = np.inf
         """Where the site is bound for, with all that has been granted."""
+        self._unlanded_w = 0.0
+        """How far it stays above that until ordered falls land. Those make no room meanwhile."""
         self._unordered: list[tuple[LeaseTime, float]] = []
         """Rises that no order marks, such as boots, until readings must have shown them."""
 
@@ -77,6 +89,8 @@ class MinuteWindow:
         unknown |= view.envelope.standing.rising & ~view.measured
         bound_w = bound_for_w(view)
         bound_w = bound_w + excess(view.cap_w - bound_w) * unknown
+        bound_w = bound_w + (falling_w := unlanded_w(view))
+        self._unlanded_w = float(falling_w.sum(dtype=float))
         now, present_w, total_w = view.now, steady_w(view), float(bound_w.sum(dtype=float))
         # Readings show a fall late, and a mean that is put too high would make too much room.
         level_w = min(float(present_w.sum(dtype=float)), total_w)
@@ -88,7 +102,7 @@ class MinuteWindow:
         counted_w = float(select(unread, bound_w, present_w).sum(dtype=float))
         self._hindsight.record(now, min(counted_w, total_w))
         self._unordered = [each for each in self._unordered if now < each[0]]
-        self._level_w = total_w + sum(rise_w for _, rise_w in self._unordered)
+        self._level_w = total_w - self._unlanded_w + sum(rise_w for _, rise_w in self._unordered)
 
     def _record(self, present_w: float, unread_w: float, now: LeaseTime) -> None:
         """Silent servers may have obeyed orders that we know nothing of, as their return shows."""
@@ -162,4 +176,5 @@ class MinuteWindow:
         seconds = np.arange(1, min(len(at), MEAN_S) + 1)
         swing_w = step_w + climb_w * MEAN_S / 2 / MINUTE_S
         coming_w = (np.cumsum(level_w[::-1][: len(seconds)]) + MEAN_S * swing_w) / seconds
-        return max(float(min(lines_w.min(), coming_w.min())) - self._level_w, 0.0)
+        top_w = float(min(lines_w.min(), coming_w.min()))
+        return max(top_w - self._level_w - self._unlanded_w, 0.0)
