@@ -286,3 +286,13 @@ def test_a_pause_makes_room_for_a_rise_only_once_it_has_landed():
     live.leader.server_table.order(np.arange(3), view.cap_w[:3], np.zeros(3, bool), view.now)
     minute.follow(view := live.snapshot())
     assert minute.room_w(0.0, view.now) == pytest.approx(room_w, abs=100)
+
+
+def test_orders_that_nobody_answers_are_not_made_up_for_with_more():
+    live = gentle_site()
+    live.cluster.network.cut.update(server.name for server in live.cluster.servers)
+    live.send(api.SubmitEvent(api.EventRequest("e", 1.5, 30, drop_mw=0.006)))
+    live.wait(0.3)
+    paused = (~live.leader.server_table.run).sum()
+    live.wait(3)
+    assert 1 < paused == (~live.leader.server_table.run).sum()

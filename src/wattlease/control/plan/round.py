@@ -29,6 +29,7 @@ from wattlease.control.plan.turn_room import (
     with_room_to_resume,
     with_uncapped_at_peak,
 )
+from wattlease.control.plan.unanswered import spare_the_unheard
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -217,6 +218,8 @@ def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> Non
     if (view.run & ~shed.run & view.draws.sliced).any():
         fill_gaps(view, shed, goal, planner())
         hold_back(view, shed, wanted)
+    if wanted:
+        spare_the_unheard(view, shed)
 
 
 def _with_sliced_caps_kept(goal: Plan, view: SiteSnapshot) -> Plan:
