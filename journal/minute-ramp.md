@@ -75,6 +75,8 @@ level fell while the true meter stayed flat. The window took that for a dip, and
 | 51010269, from 33 to 49 s | 10.5 kW | 7.0 kW | 115% of the limit | passes |
 | 46040206, from 54 to 78 s | 10.4 kW | 6.9 kW | 109% | passes |
 
+Plan 53100321, at 107%, had the same cause: a server that returned took 950 W off the counted level. It passes too.
+
 ### A fall that has only been ordered
 
 In plan 53000112, with no fault in force, power rose by 10 kW in 5 s, which counted as 132% of the limit.
@@ -167,6 +169,21 @@ relays had one cause, at the relays' return. In 51010123 the orders were a minut
 | Choose graces afresh after each raise. | Not built. A longer grace waits for the log, and the raise would not. Shortening alone needs no entry. |
 
 The last resort has a price. Where no bound shows that a target is met, fewer slow pauses are tried, so luck helps less.
+
+## Orders that pile up
+
+When every relay stalls, a server that was given an order counts as silent after 0.5 s, and the others only after 2.6 s.
+In between, the leader made up for each unanswered order with another, and all of them landed at the relays' return.
+That counted as 142% of the limit in plan 53000014, and as 470% in 51010236.
+
+| option | verdict |
+| --- | --- |
+| Withdraw orders that go unanswered. | Not built. A stalled relay still has them in its buffer, and an agent always obeys a lowering. |
+| Count unanswered orders as if they will land. | Not built. With one hall cut off, the others would not make up for it. |
+| **Past the fault budget, lower only jobs that have been heard since the last unanswered order.** | Chosen. On 20 servers that were all cut off, 3 were told to pause, where 7 had been. It can delay cover by one renewal. |
+
+Plan 51010236 still fails, at 230%. The request's first orders go out before any is unanswered, and land 5 s after it was refused.
+To give no order to a server whose relays have both stopped answering might mend that plan, but not a stall that begins with the request.
 
 ## Results
 
