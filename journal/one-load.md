@@ -93,3 +93,11 @@ In the other, a new leader guessed a dead server at its safe cap for the 3.5 s u
 In seed 44 a job was restarted during an event, under the lowest cap. Its first figure was guessed while that cap settled, at 606 W where it wanted 756 W, so 144 W seemed to have gone.
 A job at its cap is given its workload's usual draw, but that was done only when a reading outgrew its figure, and a figure at the cap is never outgrown.
 Now it is also done for a job that has never been read at ease, and whose figure is no more than its cap. One that was moved with a higher figure of its own keeps that.
+
+## A deep cap that looked like an end
+
+In plan 51040180, 2,515 W counted as gone from a hall where at most 222 W had. Printing the table showed three unregistered servers falling from 1,070 W beyond idle to 230 W,
+which was their lowest cap. Stray load was taken to have ended once it fell to a quarter, and no cap was that deep when the rule was written.
+
+A larger factor would only move the failure to deeper caps. Comparing with the present cap would fail just after a raise, while the meter still shows the old one. So a reading
+now proves an end only if it is under what the lowest cap would leave, or if nothing holds the server back. The plan passes with that change alone.

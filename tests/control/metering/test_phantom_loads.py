@@ -162,3 +162,14 @@ def test_a_first_guess_that_is_only_a_jobs_cap_gives_way_to_its_workloads_usual_
     assert guessed_w.min() < 0.9 * JOB_W
     table = dataclasses.replace(table, load_w=guessed_w, read=~new)
     assert after_readings(table, view, held, 1.0).load_w[new] == pytest.approx(JOB_W, rel=0.02)
+
+
+def test_stray_load_under_a_deep_cap_has_not_ended():
+    kinds = (replace(GPU, count=20, min_cap_w=2000),)
+    jobs = JobGroup("work", 10, pausable=False), JobGroup("work", 10, registered=False)
+    live = LiveSite(20, server_types=kinds, jobs=jobs)
+    live.wait(15)
+    offer_mw = live.event("all", 10, hold_s=40, drop_mw=99).feasible_mw
+    assert live.event("deep", 10, hold_s=40, drop_mw=offer_mw).result == "accepted"
+    live.wait(20)
+    assert live.fallen_mw() == 0

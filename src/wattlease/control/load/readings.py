@@ -66,7 +66,8 @@ def after_readings(
     free &= ~warming
     afresh = free & ~table.read
     if held.any():
-        started, ended = free & (shown_w > SUDDEN * load_w), load_w > SUDDEN * shown_w
+        started = free & (shown_w > SUDDEN * load_w)
+        ended = (load_w > SUDDEN * shown_w) & (free | (shown_w < _least_capped_w(snapshot)))
         afresh |= stray & snapshot.controlled & (started | ended)
 
     outgrown = at_work & ~free & (low_w > load_w + NOISE * snapshot.estimate_w)
@@ -94,11 +95,18 @@ def without_ended_strays(table: LoadTable, snapshot: SiteSnapshot) -> LoadTable:
     """The table is read once a second, but no answer may count on load that a view shows gone."""
     at = np.flatnonzero((table.number == 0) & (table.load_w > 0) & snapshot.controlled)
     shown_w = excess(snapshot.estimate_w[at] - snapshot.inventory.idle_w[at])
-    if not (ended := table.load_w[at] > SUDDEN * shown_w).any():
+    ended = (table.load_w[at] > SUDDEN * shown_w) & (shown_w < _least_capped_w(snapshot, at))
+    if not ended.any():
         return table
     load_w = table.load_w.copy()
     load_w[at[ended]] = shown_w[ended]
     return replace(table, load_w=load_w)
+
+
+def _least_capped_w(snapshot: SiteSnapshot, servers: Ints | slice = slice(None)) -> Floats:
+    """Beyond idle: no cap holds a load under this, so only a lower reading shows that it ended."""
+    idle_w, cap_w = snapshot.inventory.idle_w[servers], snapshot.inventory.min_cap_w[servers]
+    return np.maximum(UNDER_CAP * cap_w - idle_w, NOISE * idle_w)
 
 
 def _running(snapshot: SiteSnapshot) -> Mask:
