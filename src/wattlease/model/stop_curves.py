@@ -105,17 +105,24 @@ def extra_lag_s(
 
     Queued work can put off a slice's end, but not its beginning, so this is the meter's own doing.
     """
+    # The first reading is from before the stop, and bears no exact time.
+    if (began_s := rise_began_s(readings[1:], top, settle_s)) is None:
+        return None
+    period_s = pattern.period_s
+    extra_s = (began_s + pattern.run_s + period_s / 2) % period_s - period_s / 2
+    return extra_s if abs(extra_s) > AS_RATED_S else 0.0
+
+
+def rise_began_s(readings: Sequence[StopReading], top: float, settle_s: float) -> float | None:
+    """When the last rise began, going by when it was half done. None if the readings show none."""
     left = min(share for _, share in readings)
     if left >= AT_WORK * top:
         return None
-    level, period_s = (top + left) / 2, pattern.period_s
-    rated_s = period_s - pattern.run_s + settle_s * (level - left) / (1 - left)
-    # The first reading is from before the stop, and bears no exact time.
-    for (to_s, high), (from_s, low) in pairwise(readings[:0:-1]):
+    level = (top + left) / 2
+    rated_s = settle_s * (level - left) / (1 - left)
+    for (to_s, high), (from_s, low) in pairwise(readings[::-1]):
         if low < level <= high:
-            extra_s = from_s + (to_s - from_s) * (level - low) / (high - low) - rated_s
-            extra_s = (extra_s + period_s / 2) % period_s - period_s / 2
-            return extra_s if abs(extra_s) > AS_RATED_S else 0.0
+            return from_s + (to_s - from_s) * (level - low) / (high - low) - rated_s
     return None
 
 

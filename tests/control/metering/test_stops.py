@@ -274,3 +274,31 @@ def test_a_probe_is_not_said_to_keep_a_limit():
         said.add(run.cluster.leader().core.leader.governor.doing.split(":")[0])
     assert "measuring what stops and caps give" in said
     assert "to keep a limit" not in said
+
+
+def with_meter(lag_s, queue_s):
+    made = scenario("freeze", queue_s, jobs=(JobGroup("work", 4), JobGroup("work", 1, 3)))
+    return Run(SimPlan(replace(made, physics=replace(made.physics, true_meter_lag_s=lag_s))))
+
+
+def lags_s(run):
+    return [job.stop.lag_s for job in run.cluster.leader().core.leader.ledger.state.jobs.values()]
+
+
+@pytest.mark.parametrize("queue_s", [0, 0.4, 3])
+@pytest.mark.parametrize("meter_lag_s", [0.0, 0.2, 0.4, 0.5])
+def test_a_meter_that_is_quicker_than_rated_hides_none_of_a_freezes_lag(meter_lag_s, queue_s):
+    run = with_meter(meter_lag_s, queue_s)
+    run.world.run_for(30)
+    assert lags_s(run) == pytest.approx([queue_s] * 5, abs=READ_EVERY_S)
+
+
+def test_a_freeze_is_measured_again_if_its_leader_is_lost_before_the_meter_is_timed():
+    run = with_meter(0.0, 0.4)
+    run.world.run_for(1)
+    for paused in (False, True):
+        while bool(run.cluster.samples[-1].paused_servers) == paused:
+            run.world.run_for(0.01)
+    run.cluster.leader().kill()
+    run.world.run_for(40)
+    assert lags_s(run) == pytest.approx([0.4] * 5, abs=READ_EVERY_S)

@@ -74,6 +74,8 @@ class StopProber:
         self._batch: dict[int, StopQuestion] = {}
         """The sliced jobs of one try. Their slices even each other out, so all stay paused until
         all are in the log, and the ramp can release them in balance."""
+        self._resuming: dict[int, StopQuestion] = {}
+        """Freezes that have been seen. Their answers are final once the jobs are back at work."""
         self._ripple_w = 0.0
         """While the batch waits to begin: the room that it needs in the ramp."""
         self._found: Samples = {}
@@ -96,7 +98,7 @@ class StopProber:
     @property
     def busy(self) -> bool:
         pausing = any(len(question.paused) for question in self._open.values())
-        return self._due or pausing or bool(self._batch) or self._logging
+        return self._due or pausing or bool(self._batch or self._resuming) or self._logging
 
     @property
     def _logging(self) -> bool:
@@ -125,13 +127,13 @@ class StopProber:
             self._plan_repeats(now)
         self._tried = allocations.token.copy()
         for server, question in list(self._open.items()):
-            gone = allocations.token[server] != question.task.token or not snapshot.staying[server]
-            if gone or now > question.until or (question.slow and not free):
+            if self._is_void(snapshot, server, question) or (question.slow and not free):
                 del self._open[server]
+        self._follow_resumes(snapshot)
         self._follow_batch(snapshot)
         if looks := now >= self._looked_at + LOOK_S:
             self._looked_at = now
-            for server, question in self._open.items():
+            for server, question in (self._resuming | self._open).items():
                 self._grants.give(server, question.task)
         if self._found and (looks or not self._open):
             self._log()
@@ -140,11 +142,15 @@ class StopProber:
         self._due = free and self._choose(snapshot, starting, spare_w, wait or self._logging)
 
     def answered(self, server: int, reply: StopMeasured) -> None:
-        question = self._open.get(server)
+        asked = self._open if server in self._open else self._resuming
+        question = asked.get(server)
         if question is None or reply.challenge != question.task.challenge:
             return
-        del self._open[server]
+        del asked[server]
         if (measure := reply.measure) is None or not measure.plausible:
+            return
+        if reply.awaits_resume:
+            self._resuming[server] = question
             return
         job = self._allocations.ledger.state.jobs.get(question.job)
         if not len(question.paused) and job and job.stop:
@@ -154,6 +160,18 @@ class StopProber:
         if len(question.paused):
             self._again_at[server] = NEVER
         self._found.setdefault(question.kind, []).append(StopSample(question.job, measure))
+
+    def _is_void(self, snapshot: SiteSnapshot, server: int, question: StopQuestion) -> bool:
+        gone = self._allocations.token[server] != question.task.token
+        return gone or not snapshot.staying[server] or snapshot.now > question.until
+
+    def _follow_resumes(self, snapshot: SiteSnapshot) -> None:
+        """The wait for the ramp does not count against an answer."""
+        for server, question in list(self._resuming.items()):
+            if snapshot.controlled[server] and not snapshot.running[server]:
+                question.until = snapshot.now + ANSWER_S
+            if self._is_void(snapshot, server, question):
+                del self._resuming[server]
 
     def _plan_repeats(self, now: LeaseTime) -> None:
         """At scattered times, so that the site's load does not dip."""
@@ -206,7 +224,7 @@ class StopProber:
         if not (owed := owed & self._tries.allowed(now)[heads]).any():
             return False
         asked = self._open | self._batch
-        owed[units.row[[x for x in asked if allocations.head[x] >= 0]]] = False
+        owed[units.row[[x for x in asked | self._resuming if allocations.head[x] >= 0]]] = False
         steps_w = resume_steps_w(snapshot)
         room_w = self._ramp.sure_room_w(snapshot)
         owed &= measurable(snapshot, steps_w, room_w) & (steps_w <= spare_w)
