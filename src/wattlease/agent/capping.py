@@ -130,10 +130,13 @@ class Capper:
         """A first reading under this may have frozen before we began, so it has to move."""
         self._least_first_w = draw_w
 
-    def check(self, now: LeaseTime, at_top: bool = True, sliced: bool = False) -> None:
+    def check(
+        self, now: LeaseTime, at_top: bool = True, sliced: bool = False, overshoot: float = 0.0
+    ) -> None:
         """Read the meter and, if the cap has had its time and did not take, try again.
 
         Any reading can show that it failed. One from between two slices cannot show that it took.
+        This reading may be over a cap that works by the share `overshoot`.
         """
         self._read(now)
         if self.accept_by < inf:
@@ -141,7 +144,8 @@ class Capper:
         if now < self.settled_at:
             return
         excess = self.draw_w / self.cap_w - 1
-        if self.uncappable or excess > self._tolerance or (self.unmetered and self.unproven):
+        over = self.draw_w / (self.cap_w * (1 + overshoot)) - 1 > self._tolerance
+        if self.uncappable or over or (self.unmetered and self.unproven):
             self._fail(now)
             return
         pinned = excess > -self._tolerance

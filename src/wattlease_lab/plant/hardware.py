@@ -93,6 +93,8 @@ class Hardware(Struct, frozen=True):
     tail_s: float = 20.0
     speeds: dict[str, tuple[tuple[float, float], ...]] = {}
     """By workload, where no exponent gives it: pairs of a share of its power and its speed."""
+    slice_overshoot: float = 0.0
+    """In a slice that follows a stop, a server passes its cap and its job's draw by this share."""
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

@@ -58,7 +58,8 @@ def scenario_like(site: Site, servers: int | None = None) -> Scenario:
         ramp_mw_per_min=site.ramp_mw_per_min and site.ramp_mw_per_min * scale,
     )
     jobs = tuple(job for kind in kinds.values() for job in _jobs(kind, workloads, layout.halls))
-    hardware = (*kinds.values(),), layout, PhysicsSettings(**asdict(site.ratings))
+    physics = PhysicsSettings(**asdict(site.ratings), slice_overshoot=site.slice_overshoot)
+    hardware = (*kinds.values(),), layout, physics
     scenario = Scenario(site.name, 1, DURATION_S, *hardware, workloads, jobs, (WHOLE_OFFER,))
     check(scenario)
     return scenario

@@ -23,6 +23,7 @@ _PARSERS: dict[str, Callable[[str], float]] = {
     "_mb_per_s": lambda text: quantities.gigabytes_per_s(text) * 1e3,
     "_w": quantities.watts,
     "_s": quantities.seconds,
+    "_overshoot": quantities.share,
     **dict.fromkeys(("_rate", "_share", "_noise", "_bias", "swing", "drift"), quantities.share),
 }
 

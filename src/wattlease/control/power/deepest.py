@@ -108,7 +108,8 @@ class DeepestTerms(ServerTerms):
     def _unsliced_w(self) -> float:
         if not self.sliced.any():
             return 0.0
-        return float((excess(self._cap_then_w - self.level_w) * self.sliced).sum(dtype=float))
+        top_w = self._cap_then_w * (1 + self._load.draws.overshoot)
+        return float((excess(top_w - self.level_w) * self.sliced).sum(dtype=float))
 
     @derived
     def _cap_then_w(self) -> Floats:

@@ -141,9 +141,10 @@ class DrawModels:
             allocations.phase_s + conditions.shift_s,
             stop.high,
             inventory.site.ratings.pause_settle_s,
+            overshoot=inventory.site.slice_overshoot,
         )
         """For bounds: no job wants less than it is declared to."""
-        self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely)
+        self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely, overshoot=0.0)
         """For estimates: each job wants what it has been seen to."""
         self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
         """For servers that were stopped and not read since, which a baseline must not overstate."""

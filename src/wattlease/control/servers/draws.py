@@ -46,6 +46,8 @@ class Draws:
     """How long a draw takes to follow a stop or a resume, once that has taken hold."""
     least_left: Floats | None = None
     """What a stop was seen to leave, where `stop.left` allows for tenants that may draw more."""
+    overshoot: float = 0.0
+    """The share by which a slice passes what the server would draw if it ran all the time."""
 
     def __getitem__(self, servers: Ints) -> "Draws":
         """Of only these servers."""
@@ -55,7 +57,7 @@ class Draws:
         duty, phase_s = pick(self.duty, servers), pick(self.phase_s, servers)
         stop = StopCurve(*(pick(each, servers) for each in self.stop))
         least_left = None if self.least_left is None else pick(self.least_left, servers)
-        stopping = duty, phase_s, stop, self.settle_s, least_left
+        stopping = duty, phase_s, stop, self.settle_s, least_left, self.overshoot
         return Draws(rest_w, low_w, high_w, capless, blind, empty, *stopping)
 
     def beside_unsliced(self, share: Floats) -> "Draws":
@@ -205,4 +207,8 @@ class Draws:
         length_s, edge_s, height_w = clipped_slice(
             residue.span_w, cap_w - base_w, residue.run_s, self.settle_s
         )
+        if self.overshoot:
+            # A limiter makes up for the gaps, but never takes the mean past that of a running job.
+            spare_w = height_w * (PERIOD_S / length_s.clip(1e-3) - 1)
+            height_w = height_w + np.minimum(self.overshoot * (base_w + height_w), spare_w)
         return base_w, height_w, length_s, edge_s

@@ -52,6 +52,7 @@ class EnvelopeOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
+        self._slice_factor = 1 + physics.slice_overshoot
         self._held, self._shortfalls = is_held_to_its_bounds(scenario), Shortfalls(scenario)
         self._wrong_draw = any(each.true_busy_w for each in scenario.workloads)
         self._wrong_swings = [n for n, each in enumerate(scenario.workloads) if each.true_swing]
@@ -124,9 +125,8 @@ class EnvelopeOracle:
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = terms.level_w + swing_w + excused_w + late_w
         high_w += terms.risk.beyond_w.values * self._failing()
-        high_w = np.where(
-            draws.sliced, np.maximum(high_w, draws.high_w + excused_w + late_w), high_w
-        )
+        in_slice_w = draws.high_w * self._slice_factor + excused_w + late_w
+        high_w = np.where(draws.sliced, np.maximum(high_w, in_slice_w), high_w)
         totals_w = inventory.by_scope(excused_w + terms.level_w * self._bias)
         for scope in (*range(inventory.halls), WHOLE_SITE):
             totals_w[scope] += bounds[scope].high_w - envelope.overhead_w * (scope == WHOLE_SITE)
@@ -173,7 +173,7 @@ class EnvelopeOracle:
         unread = envelope.server_table.switches.off_at < envelope.server_table.since
         unknown_w = unknown_w + snapshot.inventory.idle_w * (envelope.dark & unread)
         # One reading of a sliced server says little of its mean: only the sum of many does.
-        high_w = np.where(slicing, draws.high_w, high_w) + noise_w + unknown_w
+        high_w = np.where(slicing, draws.high_w * self._slice_factor, high_w) + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2
         high_w += risk.extra_w * self._failing()
         totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
@@ -234,11 +234,12 @@ def _is_rated(scenario: Scenario) -> bool:
     """The bounds are hard only within the hardware's ratings."""
     physics = scenario.physics
     worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
-    apart = "true_tail_s", "true_cap_settle_s", "true_meter_lag_s"
+    apart = "true_tail_s", "true_cap_settle_s", "true_meter_lag_s", "true_slice_overshoot"
     return not (
         any(getattr(physics, name) for name in worse if name not in apart)
         or (physics.true_cap_settle_s or 0) > physics.cap_settle_s
         or (physics.true_meter_lag_s or 0) > physics.meter_lag_s
+        or (physics.true_slice_overshoot or 0) > physics.slice_overshoot
         or any(each.true_paused_w for each in scenario.server_types)
         or any(each.true_queue_s for each in scenario.workloads)
     )
