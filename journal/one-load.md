@@ -101,3 +101,6 @@ which was their lowest cap. Stray load was taken to have ended once it fell to a
 
 A larger factor would only move the failure to deeper caps. Comparing with the present cap would fail just after a raise, while the meter still shows the old one. So a reading
 now proves an end only if it is under what the lowest cap would leave, or if nothing holds the server back. The plan passes with that change alone.
+
+Stray load that ended and came back under a cap had a like fault. It was entered at its capped reading less a checkpoint's draw, so 630 W of 4,950 stayed gone. A job at its cap
+takes its workload's usual figure, but stray load has no workload. It now takes the figure that stray load last had on that server. A new leader does not know that figure.

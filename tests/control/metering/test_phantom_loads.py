@@ -173,3 +173,17 @@ def test_stray_load_under_a_deep_cap_has_not_ended():
     assert live.event("deep", 10, hold_s=40, drop_mw=offer_mw).result == "accepted"
     live.wait(20)
     assert live.fallen_mw() == 0
+
+
+def test_stray_load_that_comes_back_under_a_cap_is_all_back():
+    live = LiveSite(
+        8, jobs=(JobGroup("work", 2, pausable=False), JobGroup("work", 6, registered=False))
+    )
+    live.wait(15)
+    assert live.event("first", 10, hold_s=100, drop_mw=0.004).result == "accepted"
+    live.wait(12)
+    plant, before_w = live.cluster.plant, live.load_w()
+    for busy_w, for_s in (GPU.idle_w, 2), (WORK.busy_w, 8):
+        plant.physics.load(min(plant.unregistered()), replace(WORK, busy_w=busy_w), 0.0)
+        live.wait(for_s)
+    assert live.load_w() == pytest.approx(before_w, abs=200)

@@ -112,7 +112,9 @@ def test_light_jobs_that_are_replaced_by_their_like_hide_no_fall():
 def test_turnover_beside_another_halls_event_adds_up_to_nothing(declared_w):
     workloads = WORK, replace(WORK, name="odd", busy_w=declared_w, true_busy_w=WORK.busy_w)
     jobs = JobGroup("odd", 4), JobGroup("work", 4)
-    live = LiveSite(8, layout={"halls": 2}, workloads=workloads, jobs=jobs)
+    # With a quick boot, the event may rightly switch a server off between two of its jobs.
+    kinds = (replace(GPU, count=8, boot_s=200),)
+    live = LiveSite(8, layout={"halls": 2}, server_types=kinds, workloads=workloads, jobs=jobs)
     live.wait(25)
     assert live.event("first", 5, hold_s=200, hall="0", drop_mw=0.001).result == "accepted"
     live.wait(3)

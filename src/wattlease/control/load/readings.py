@@ -84,6 +84,10 @@ def after_readings(
     stifled |= at_work & ~free & ~table.read & _guessed_at_its_cap(snapshot, load_w)
     if len(at := np.flatnonzero(stifled & ~stray)):
         load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
+    if (unregistered := stray & snapshot.allocations.unregistered).any():
+        load_w = np.maximum(load_w, table.last_stray_w * (stifled & unregistered))
+        large = unregistered & (load_w > _least_capped_w(snapshot))
+        table = replace(table, last_stray_w=select(large, load_w, table.last_stray_w))
     load_w *= ~stray | snapshot.allocations.unregistered | snapshot.silent
     until = select(warming, table.warming_until, LONG_AGO)
     return replace(

@@ -77,6 +77,7 @@ def restored(logged: LoadRows, snapshot: SiteSnapshot, jobs: Jobs) -> LoadTable:
         away_w,
         {},
         np.zeros_like(load_w),
+        np.zeros_like(load_w),
     )
 
 

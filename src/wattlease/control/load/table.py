@@ -44,6 +44,8 @@ class LoadTable:
     """By workload: the figure of the last of its servers to be emptied."""
     restrained_w: Floats
     """Its last reading at work, if something may then have been holding it back. Otherwise 0."""
+    last_stray_w: Floats
+    """The last figure of any stray load there that was large enough for a cap to hold it back."""
 
     def by_scope_w(self, snapshot: SiteSnapshot) -> Floats:
         """For each hall, and then for the site. Servers that we have switched off count as on."""
@@ -91,7 +93,8 @@ class LoadTable:
             if ended := jobs.get(int(self.number[server])):
                 last_seen_w[ended.spec.workload] = float(self.load_w[server])
         number, token = allocations.number.copy(), allocations.token.copy()
-        return LoadTable(number, token, load_w, read, until, away_w, last_seen_w, self.restrained_w)
+        kept = self.restrained_w, self.last_stray_w
+        return LoadTable(number, token, load_w, read, until, away_w, last_seen_w, *kept)
 
     def _placed_again(self) -> set[int]:
         away = np.array([home.job for home in self.away_w], int)
