@@ -27,4 +27,17 @@
 | measure the excess with each stop | right in principle, but the readings are cut off at the cap on purpose, and it needs a GPU whose limit we may lower to test it |
 | state it | an event that takes a GPU site's whole offer, with its fault budget spent too, has no cover for it |
 
-We state it, in the README's limits. The second option is the one to build, once slices have been measured under a lowered limit.
+At first we only stated it. Then we gave the plant the same excess, 6%, and took the whole offer of 100 sliced servers with the hottest 5% cut off. One run each:
+
+| lowest cap, and deadline | offer with no allowance | delivery | offer with 7% | delivery |
+| --- | --- | --- | --- | --- |
+| 4,650 W, 1 s | 346.4 kW | 106.9% | 335.4 kW | 103.4% |
+| 4,650 W, 10 s | 375.8 kW | 100.1% | 366.4 kW | 102.7% |
+| 4,650 W, 30 s | 376.2 kW | **missed by 72 W** | 366.8 kW | 102.5% |
+| 2,500 W, 30 s | 438.6 kW | 100.8% | 431.0 kW | 103.6% |
+
+We began the second option: probes at the lowest cap, and samples for each server type in the log. It touched 25 files before it had a test. It also needs a rating to use until it has measured,
+and it cannot tell an excess from a failed cap unless the job wants far more. It is unfinished, on the branch `slice-overshoot`.
+
+**We chose the first option, as a setting that is on by default.** One factor on a slice's height serves floors, plans and bounds. Adding it to floors alone would be smaller, but a plan for part of the offer would then aim too high until readings came.
+Agents need the figure too, since their check of a cap allows 4.6%. It is not in `[ratings]`, which agents of 0.4.0 would refuse with a new key. Scenarios default to 0, because their plant has no excess unless they ask for one.
