@@ -79,14 +79,15 @@ def after_readings(
     proved_w = low_w[outgrown] - snapshot.inventory.checkpoint_w[outgrown]
     load_w[outgrown] = np.maximum(load_w[outgrown], proved_w)
     # One that is right at its cap, or has never been let run, wants more than it has shown.
-    stifled = outgrown & (snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w)
+    at_cap = snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w
+    stifled = outgrown & at_cap
     stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
     stifled |= at_work & ~free & ~table.read & _guessed_at_its_cap(snapshot, load_w)
     if len(at := np.flatnonzero(stifled & ~stray)):
         load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
     if (unregistered := stray & snapshot.allocations.unregistered).any():
-        load_w = np.maximum(load_w, table.last_stray_w * (stifled & unregistered))
         large = unregistered & (load_w > _least_capped_w(snapshot))
+        load_w = np.maximum(load_w, table.last_stray_w * (at_cap & (large | (stray & outgrown))))
         table = replace(table, last_stray_w=select(large, load_w, table.last_stray_w))
     load_w *= ~stray | snapshot.allocations.unregistered | snapshot.silent
     until = select(warming, table.warming_until, LONG_AGO)
