@@ -131,10 +131,12 @@ def test_answers_that_come_after_their_servers_count_as_silent_cause_no_flood_of
         NetworkConditions(node=x.name, receivers=relays, held_until=live.world.now + 0.6 + n / 200)
         for n, x in enumerate(live.cluster.servers)
     ]
+    earlier = live.leader.latest.now
     live.send(api.SubmitEvent(api.EventRequest("e", 2, 5, drop_mw=offer_mw)))
     looks, events = set(), live.leader.ledger.state.events
     while "e" not in events:
         live.wait(0.001)
         looks.add(live.leader.latest.now)
     assert events["e"].confirmed
+    looks.discard(earlier)
     assert len(looks) <= (max(looks) - min(looks)) / ROUND_S + 3
