@@ -148,7 +148,7 @@ class Capper:
         if self.uncappable or over or (self.unmetered and self.unproven):
             self._fail(now)
             return
-        pinned = excess > -self._tolerance
+        pinned = abs(excess) <= self._tolerance
         missed = sliced and self.over and not pinned and now < self.settled_at + SLICED_CALM_S
         if at_top and not missed and not self.unmetered:
             self.over = self.unproven = False
