@@ -3,6 +3,7 @@
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.model import api
 from wattlease_lab.backends.simulated.network import NetworkConditions
 
 TRIP_S = 0.3
@@ -15,6 +16,15 @@ def far_from_its_servers():
     return live
 
 
+def sent_as_the_leader_dies(live, deadline_s, hold_s):
+    """To a survivor. A client that tried the dead one first could come back after the election."""
+    live.cluster.leader().kill()
+    request = api.EventRequest("e", deadline_s, hold_s, drop_mw=0.02, start=live.world.calendar(0))
+    survivor = next(each for each in live.cluster.controllers if each.alive)
+    live._clients.ask_once(survivor, api.SubmitEvent(request), lambda _: None)
+    return live.ask(api.SubmitEvent(request))
+
+
 def led_s(live):
     return live.cluster.leader().clock.read() - live.leader.server_table.since
 
@@ -22,8 +32,7 @@ def led_s(live):
 @pytest.mark.parametrize("deadline_s", [2, 10])
 def test_its_orders_go_out_before_any_roll_call(deadline_s):
     live = far_from_its_servers()
-    live.cluster.leader().kill()
-    event = live.event("e", deadline_s, hold_s=5, drop_mw=0.02)
+    event = sent_as_the_leader_dies(live, deadline_s, hold_s=5)
     assert TRIP_S < led_s(live) < 1.5 * TRIP_S
     live.cluster.network.conditions.clear()
     live.assert_kept(event)
@@ -33,8 +42,7 @@ def test_its_orders_go_out_before_any_roll_call(deadline_s):
 def test_the_relays_word_alone_confirms_nothing():
     live = LiveSite()
     live.cluster.network.cut.update(server.name for server in live.cluster.servers)
-    live.cluster.leader().kill()
-    assert live.event("e", 2, drop_mw=0.02).result == "refused"
+    assert sent_as_the_leader_dies(live, 2, hold_s=30).result == "refused"
     assert live.leader.server_table.goes_by_relays and live.snapshot().silent.all()
 
 
