@@ -59,6 +59,9 @@ def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventReco
     }
     if len(present) < 2 or event.request.id not in present:
         return np.zeros(len(points))
+    for _, until, _ in event.spans():
+        # A point at a span's very end counts toward that span, so it is shared as just before.
+        at_s[np.abs(at_s - until.timestamp()) < 1e-6] -= 1e-5
     claimants = [_claimant(it, at_s, power_w) for it in present.values()]
     return shared(claimants)[list(present).index(event.request.id)]
 
