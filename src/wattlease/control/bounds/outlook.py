@@ -58,8 +58,11 @@ class Outlook:
         late_w = np.zeros(envelope.inventory.count, np.float32)
         if moving := self._moving:
             late_w[moving.servers] = moving.late_w()
-        if len(new := np.flatnonzero(envelope.newly_sliced)):
+        if len(new := np.flatnonzero(envelope.unsettled_slices)):
             top_w = np.minimum(envelope.draws.high_w[new], envelope.changes.falling_cap_w(new, now))
+            # The ripple has these slices at their uncapped height, so their means must match.
+            in_slices_w = envelope.most_w(envelope.inventory.peak_w)[new]
+            top_w = np.where(envelope.newly_sliced[new], top_w, in_slices_w)
             late_w[new] += excess(top_w - self.at(now).levels_w.values[new])
         return late_w
 

@@ -54,6 +54,8 @@ class Changes:
         self.from_w = np.zeros(count, np.float32)
         """Where its last cap started from."""
         self.capped_at = np.full(count, LONG_AGO)
+        self.stopped_at = np.full(count, LONG_AGO)
+        """If it is paused: by when it was heard to be. A new cap does not move this."""
         self._started_at = np.full(count, LONG_AGO)
         """When its job was launched or resumed, until a reading has shown it at work."""
         self._failed_at = np.full(count, LONG_AGO)
@@ -363,6 +365,7 @@ class Changes:
         # A further cap starts from where that order has got to, and not from where it leads.
         self.from_w[at] = np.where(first & falling & running, draw_w, self.from_w[at])
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
+        self.stopped_at[at] = np.where(self._by_stop[at], heard, self.stopped_at[at])
         started = running & ~ran[at] & ~first
         self._started_at[at[started]] = heard[started]
         self._note_ended(standing, at, level_w)

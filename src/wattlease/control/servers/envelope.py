@@ -20,6 +20,9 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.units import Units
 from wattlease.model.leases import Phase
 
+FIRST_SLICE_SETTLES = 3
+"""A slice that begins before the stop has settled starts from higher up."""
+
 
 @dataclass
 class Envelope:
@@ -54,10 +57,17 @@ class Envelope:
         """The highest level that it has reported or may have been granted."""
 
     @derived
-    def newly_sliced(self) -> Mask:
-        """Until its cap has settled, a slice need not have the shape or the partners planned."""
+    def unsettled_slices(self) -> Mask:
+        """Until its cap has settled, its slices may be as tall as with none."""
         young = self.changes.at > self.standing.now - self.inventory.ratings.cap_settle_s
         return self.draws.sliced & ~self.standing.running & young & ~self.changes.found_slicing
+
+    @derived
+    def newly_sliced(self) -> Mask:
+        """Those of them whose draw need not follow its pattern at all."""
+        begun_s = FIRST_SLICE_SETTLES * self.inventory.ratings.pause_settle_s
+        young = self.changes.stopped_at + self.draws.stop.lag_s > self.standing.now - begun_s
+        return self.unsettled_slices & (young | self.top_run)
 
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:

@@ -1,7 +1,6 @@
 import pytest
 
 from tests.control.live import LiveSite
-from tests.known.marks import known, require
 from wattlease.model import api
 from wattlease.model.reserves import ReserveRequest
 from wattlease_lab.scenario.schema import JobGroup
@@ -9,7 +8,6 @@ from wattlease_lab.scenario.schema import JobGroup
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
 
-@known("a server that has just been sliced counts as running for 2 s")
 def test_a_quick_firing_on_sliced_jobs_is_judged_kept():
     live = LiveSite(40, jobs=(JobGroup("work", 40, pause="default"),))
     period = live.world.calendar(3), live.world.calendar(900)
@@ -18,5 +16,4 @@ def test_a_quick_firing_on_sliced_jobs_is_judged_kept():
     live.ask(api.CallReserve("r", "call"))
     live.wait(20)
     [firing] = live.ask(api.GetReserve("r")).firings
-    require(firing.verdict in ("kept", "unknown"), firing)
     assert firing.verdict == "kept"
