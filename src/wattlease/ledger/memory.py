@@ -79,6 +79,10 @@ class LoggedCeilings(Struct):
     """Servers whose ceilings have been lifted since, and their new ones. Oldest first."""
     shifts: bytes = b""
     """How far each server's slices have been shifted. It is empty if none has."""
+    revision: int = -1
+    """Of the inventory that their leader had."""
+    former: bytes = b""
+    """That inventory, packed, once another has replaced it."""
 
 
 class LoggedMemory(Struct):
@@ -97,6 +101,19 @@ class LoggedMemory(Struct):
     vacated: list[Vacated] = []
     """Oldest first. Their meters may still show the job or its fans, which is no other load."""
     ceilings: LoggedCeilings | None = None
+
+    def set_ceilings(self, new: LoggedCeilings | None) -> None:
+        """A leader may log some after the site change that ends its term."""
+        if new and self.ceilings and new.revision == self.ceilings.revision:
+            new.former = self.ceilings.former
+        self.ceilings = new
+
+    def carry_ceilings(self, revision: int, packed: bytes) -> None:
+        """This inventory is being replaced. Ceilings from an older one may not have been obeyed."""
+        if self.ceilings and self.ceilings.revision == revision and packed:
+            self.ceilings.former = packed
+        else:
+            self.ceilings = None
 
     def vacate(self, servers: tuple[str, ...], at: datetime) -> None:
         self.vacated.append(Vacated(at_s := at.timestamp(), servers))

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.power.test_gaps import RAMP_W, by_phase, shifts_s, sliced_site
 from tests.control.power.test_minute_ramp import (
@@ -21,8 +22,8 @@ pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
 
 def logged_ceilings(live, history_step=0):
-    state, site = live.leader.ledger.state, live.leader.inventory.site
-    return Ceilings.logged(state.memory.ceilings, site.digest, state.history + history_step)
+    state, inventory = live.leader.ledger.state, live.leader.inventory
+    return Ceilings.logged(state.memory.ceilings, inventory, state.history + history_step)
 
 
 @pytest.mark.parametrize(
@@ -45,6 +46,19 @@ def test_a_hall_that_is_lost_with_the_leader_counts_at_what_it_was_granted(
     kill([live.cluster.leader(), *live.cluster.relays])
     revive(live.cluster.relays)  # They have forgotten the hall's last reports.
     live.assert_kept(answer)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+@pytest.mark.parametrize("key", ["workloads", "server_types"])
+def test_a_site_change_sheds_nothing_for_a_silent_hall(key):
+    live = gentle_site(halls=2, changeable=True)
+    live.event("e", 200, hold_s=90, drop_mw=0.04)
+    live.wait(205)
+    silence_hall(live, "0")
+    live.wait(12)
+    [used] = getattr(live.site_in_force(), key)
+    assert live.apply(**{key: (used, replace(used, name="unused"))}).applied
+    live.wait(30)
     assert largest_change_mw(live) <= LIMIT_MW
 
 

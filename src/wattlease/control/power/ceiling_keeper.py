@@ -30,7 +30,8 @@ SPARE_GRACE_S = 2
 
 
 class CeilingKeeper:
-    def __init__(self, server_table: ServerTable, decisions: Decisions) -> None:
+    def __init__(self, server_table: ServerTable, decisions: Decisions, revision: int) -> None:
+        self._revision = revision
         self._server_table, self._decisions = server_table, decisions
         self._allowed = server_table.inherited
         """What both the log and any entry on its way there allow. None allows anything."""
@@ -146,11 +147,14 @@ class CeilingKeeper:
             return
         if len(servers := np.flatnonzero(wanted.above(allowed))):
             lifted = allowed.combined(wanted, np.maximum)
-            self._log(CeilingsLifted(*lifted.lift(servers)), lifted)
+            if allowed is self._server_table.inherited:  # The log's may number servers otherwise.
+                self._set(lifted, view)
+            else:
+                self._log(CeilingsLifted(*lifted.lift(servers)), lifted)
 
     def _set(self, ceilings: Ceilings, view: SiteSnapshot) -> None:
         site, history = view.allocations.inventory.site.digest, self._server_table.history
-        self._log(CeilingsSet(ceilings.for_the_log(site, history)), ceilings)
+        self._log(CeilingsSet(ceilings.for_the_log(site, history, self._revision)), ceilings)
 
     def _log(self, entry: CeilingsSet | CeilingsLifted, ceilings: Ceilings | None) -> None:
         before = self._allowed

@@ -46,7 +46,8 @@ class Stagger:
     _chosen_at: LeaseTime = LONG_AGO
 
     def __post_init__(self) -> None:
-        self.ceilings = CeilingKeeper(self.server_table, self.decisions)
+        revision = self.allocations.ledger.revision
+        self.ceilings = CeilingKeeper(self.server_table, self.decisions, revision)
         self._unsent: Graces | None = None
         """Those that wait for the log. They go out together, or two units would share a turn."""
         self._queued_w: Floats | None = None

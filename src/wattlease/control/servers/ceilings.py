@@ -7,13 +7,16 @@ that the next leader can count on them.
 """
 
 import zlib
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.frozen import freeze
+from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.memory import LoggedCeilings
+from wattlease.model import packing
 
 _TYPES = [np.dtype(name) for name in ("<u2", "<f4", "?", "<u2", "<u4", "<u4")]
 """Of the columns that can be lifted, in the order in which they are packed."""
@@ -36,9 +39,14 @@ class Ceilings(NamedTuple):
     """Of its slices, unless it may `run`. They are not shifted again until it may."""
 
     @classmethod
-    def logged(cls, logged: LoggedCeilings | None, site: bytes, history: int) -> "Ceilings | None":
-        """Those of a restored log may be out of date, and another inventory has other servers."""
-        if logged is None or (logged.site, logged.history) != (site, history):
+    def logged(
+        cls, logged: LoggedCeilings | None, inventory: Inventory, history: int
+    ) -> "Ceilings | None":
+        """Those of a restored log may be out of date, and another site file has other servers."""
+        if logged is None or logged.history != history or not inventory.site.longest_grace_s:
+            return None
+        same_servers = logged.site == inventory.site.digest
+        if not (same_servers or logged.former):
             return None
         ceilings = cls._unpacked(logged.table)
         for servers, rows in logged.lifts:
@@ -46,7 +54,17 @@ class Ceilings(NamedTuple):
                 column[np.frombuffer(servers, _SERVER)] = lifted
         if logged.shifts:
             ceilings.shift_s[:] = np.frombuffer(zlib.decompress(logged.shifts), _SHIFT)
-        return freeze(ceilings)
+        rows = np.arange(inventory.count) if same_servers else _rows_in(logged.former, inventory)
+        return freeze(ceilings._taken(rows, inventory))
+
+    def _taken(self, rows: Ints, inventory: Inventory) -> "Ceilings":
+        """These rows. A server with none may hold anything, and so may one that is in shadow."""
+        known, longest_s = (rows >= 0) & ~inventory.shadow, inventory.site.longest_grace_s
+        anything = np.ceil(longest_s), np.ceil(inventory.peak_w), True, 0, 0, 0, 0
+        taken = self._make(column[rows] for column in self)
+        for column, most in zip(taken, anything, strict=True):
+            np.copyto(column, most, "unsafe", ~known)
+        return taken
 
     @classmethod
     def _unpacked(cls, packed: bytes) -> "Ceilings":
@@ -56,10 +74,10 @@ class Ceilings(NamedTuple):
         columns = (np.frombuffer(data, kind, count, at).copy() for kind, at in places)
         return cls._make([*columns, np.zeros(count, _SHIFT)])
 
-    def for_the_log(self, site: bytes, history: int) -> LoggedCeilings:
+    def for_the_log(self, site: bytes, history: int, revision: int) -> LoggedCeilings:
         shift_s = self.shift_s.astype(_SHIFT)
         shifts = zlib.compress(shift_s.tobytes(), level=1) if shift_s.any() else b""
-        return LoggedCeilings(site, history, self._packed(), shifts=shifts)
+        return LoggedCeilings(site, history, self._packed(), shifts=shifts, revision=revision)
 
     def _packed(self, servers: Ints | slice = slice(None)) -> bytes:
         columns = (self[at][servers].astype(kind).tobytes() for at, kind in enumerate(_TYPES))
@@ -80,3 +98,12 @@ class Ceilings(NamedTuple):
             cap_w=choose(self.cap_w, other.cap_w),
             run=choose(self.run, other.run),
         )
+
+
+def _rows_in(former: bytes, inventory: Inventory) -> Ints:
+    """Each server's place in that inventory. -1 if it is new, or the caps that it sets itself are."""
+    site, caps_w = inventory.site, attrgetter("min_cap_w", "leaseless_cap_w", "peak_w")
+    kinds = packing.types_by_server(former).items()
+    rows = {(name, caps_w(kind)): row for row, (name, kind) in enumerate(kinds)}
+    present_w = {kind.name: caps_w(kind) for kind in site.server_types}
+    return np.array([rows.get((x.name, present_w[x.type]), -1) for x in site.servers])
