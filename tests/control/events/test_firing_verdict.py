@@ -1,6 +1,12 @@
+"""The bound on sliced servers is both true and close, from a second after they are paused."""
+
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import WORK
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.reserves import ReserveRequest
 from wattlease_lab.scenario.schema import JobGroup
@@ -17,3 +23,18 @@ def test_a_quick_firing_on_sliced_jobs_is_judged_kept():
     live.wait(20)
     [firing] = live.ask(api.GetReserve("r")).firings
     assert firing.verdict == "kept"
+
+
+@pytest.mark.parametrize("swing", [0.0, 0.2])
+def test_the_bound_covers_first_slices_whose_caps_are_still_falling(swing):
+    jobs = (JobGroup("work", 10, nodes=2, pause="slice"),)
+    work = replace(WORK, swing=swing, swing_period_s=3.0)
+    live = LiveSite(20, layout={"ramp_mw_per_s": 0.2}, jobs=jobs, workloads=(work,))
+    live.take_offer("e", 2)
+    in_pattern = 0
+    for _ in range(50):
+        live.wait(0.05)
+        view = live.snapshot()
+        in_pattern += (view.envelope.unsettled_slices & ~view.envelope.newly_sliced).any()
+        assert live.cluster.plant.draws().sum() <= confirmed(view, view.now)[WHOLE_SITE].high_w
+    assert in_pattern > 20

@@ -101,7 +101,7 @@ class Ceilings(NamedTuple):
 
 
 def _rows_in(former: bytes, inventory: Inventory) -> Ints:
-    """Each server's place in that inventory. -1 if it is new, or the caps that it sets itself are."""
+    """Each server's place in that inventory. -1 if it is new, or its type's caps are."""
     site, caps_w = inventory.site, attrgetter("min_cap_w", "leaseless_cap_w", "peak_w")
     kinds = packing.types_by_server(former).items()
     rows = {(name, caps_w(kind)): row for row, (name, kind) in enumerate(kinds)}
