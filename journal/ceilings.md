@@ -44,6 +44,20 @@ That passed the known test, at 97%. It was a wrong guess that this was the whole
 
 With no fault at all, that glide fell at 96% of the limit. Its end left room only for the present ripple, which is none until slices begin, so the end sank as it came near. Its line also moved with each job that was sliced, so jobs were paused and resumed until the last second. Neither mend helps without the other.
 
+## A site change
+
+**Problem.** Any site change cleared the ceilings, and began a term. With a hall silent during an event, adding an unused workload made power fall at 136% of the 15 s bound on real daemons. On 20 simulated servers the change counted as 292% of the limit.
+
+| option | against |
+| --- | --- |
+| Refuse the change while many servers are silent | It may be the change that mends their relay. Not built |
+| Keep them if the roster is the same | An added server or a new rating would still void them. Not built |
+| The leader puts renumbered ceilings in the change | A lift can be logged after it. Not built |
+| **The ledger keeps the old inventory beside them, and the next leader matches servers by name** | The state holds two inventories until that leader's first entry |
+
+They are carried over one change only, since a term with no minute's limit neither obeys them nor replaces them. A new leader's first lift logs the whole table, because the log's rows may be in the old order.
+The matching runs as a term begins, and only if the roster has changed.
+
 ## What is left
 
 A pause is logged about 3 s after it is obeyed, and a shift up to 10 s after. If the server and the leader are both lost before that, the successor sheds as much again.

@@ -101,7 +101,28 @@ On real processes, before the last two that were kept, `called` peaked at 117.9%
 
 A firing on 12 simulated servers that was delivered then read `unknown`. To make room for a raise, the governor had lowered the caps of eight sliced servers, and the bound counts such a server as running for 2 s.
 Now a firing that is met leaves those caps alone, and takes the room for its raises from other servers. One that is short still lowers them, and so does cover for faults.
-With that the verdict is `kept`, and 48 runs of `--reserves` from seed 52300000 had no violation. Its cost in throughput was not measured. A tighter bound would serve events too, but is not built.
+With that the verdict is `kept`, and 48 runs of `--reserves` from seed 52300000 had no violation. Its cost in throughput was not measured.
+
+## The bound on first slices
+
+**Problem.** That mend was tested with a deadline of 2 s, which hid the rest. With 1 s, 120 servers of sliced jobs read `unknown` in 3 firings of 3, on real daemons and simulated alike.
+A pause alone, with no new cap, also made a sliced server count as running for the 2 s that a cap takes.
+
+| option | result |
+| --- | --- |
+| Count it as running for 2 s only after a new cap | Not built. The leader still lowered a few of those caps in the first second, and an event lowers them all |
+| **Count it as running until its stop has settled, and then as sliced with no cap** | 3 of 3 simulated firings are `kept` |
+
+A cap changes how tall a slice is, and not when it comes. The ripple already had such slices at their uncapped height, so the mean now matches it.
+A stop gets three settles, [as a first slice may need](envelope-breaches.md). A server that may have been resumed still counts as running.
+
+| kW, against a target of 513 | at 0.6 s | 1 s | 1.4 s | 2 s | 2.4 s |
+| --- | --- | --- | --- | --- | --- |
+| true power, before and after | 471 | 482 | 472 | 482 | 488 |
+| upper bound, before | 685 | 662 | 604 | 562 | 523 |
+| after | 685 | 505 | 506 | 505 | 510 |
+
+The bound is still wide for about 0.7 s after a call, and for longer if a job's stop lags.
 
 ## A call in the last moment
 
