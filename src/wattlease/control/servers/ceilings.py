@@ -49,8 +49,8 @@ class Ceilings(NamedTuple):
         if not (same_servers or logged.former):
             return None
         ceilings = cls._unpacked(logged.table)
-        for servers, rows in logged.lifts:
-            for column, lifted in zip(ceilings, cls._unpacked(rows), strict=True):
+        for servers, packed in logged.lifts:
+            for column, lifted in zip(ceilings, cls._unpacked(packed), strict=True):
                 column[np.frombuffer(servers, _SERVER)] = lifted
         if logged.shifts:
             ceilings.shift_s[:] = np.frombuffer(zlib.decompress(logged.shifts), _SHIFT)
@@ -61,9 +61,9 @@ class Ceilings(NamedTuple):
         """These rows. A server with none may hold anything, and so may one that is in shadow."""
         known, longest_s = (rows >= 0) & ~inventory.shadow, inventory.site.longest_grace_s
         anything = np.ceil(longest_s), np.ceil(inventory.peak_w), True, 0, 0, 0, 0
-        taken = self._make(column[rows] for column in self)
+        taken = Ceilings._make([column[rows] for column in self])
         for column, most in zip(taken, anything, strict=True):
-            np.copyto(column, most, "unsafe", ~known)
+            column[:] = np.where(known, column, np.asarray(most))
         return taken
 
     @classmethod
