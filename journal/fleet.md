@@ -101,3 +101,10 @@ Four copies of `small` delivered 149 to 160% of a 4.6% drop that was held for 2 
 - An offer does not survive a site falling silent before it is taken. To promise that, the largest site would always have to count at its peak.
 - A site's own event and its share can sell the same power to two buyers. Commitments have no programme.
 - A fleet has no reserves, no range for its baseline, and no backup.
+
+## A sample on a window's last instant
+
+An event's figures count the samples at both ends of its window, but the fleet shared a drop among overlapping events only up to the end, not at it. So if a window ended exactly on a sample, each event claimed all of that one.
+Two overlapping events of 15 s claimed 6% too much between them. The test saw it only when its warm-up happened to end on a half second, and it now tries both alignments.
+
+To close every window at both ends would have made back-to-back events share a sample, though they never overlap. Each event instead shares such a sample as it would one just inside its own window.

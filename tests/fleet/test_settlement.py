@@ -6,8 +6,11 @@ from tests.fleet.live import LOAD_MW, LiveFleet
 from wattlease.model import api
 
 
-def test_overlapping_events_claim_each_watt_hour_once():
+@pytest.mark.parametrize("later_s", [0, 0.5])
+def test_overlapping_events_claim_each_watt_hour_once(later_s):
+    """Warming up takes whole half seconds, so in one case the windows end exactly on a sample."""
     fleet = LiveFleet((1, 1))
+    fleet.wait(later_s)
     requests = [fleet.request(name, drop_mw=mw) for name, mw in (("a", 0.02), ("b", 0.03))]
     answer, _ = map(fleet.ask, requests)
     fleet.wait(37)
