@@ -52,3 +52,23 @@ On a site where one pulse is over a quarter of the limit, cancels are slow: 15 o
 Withdrawing that order would put the target at risk on a link that only flickers. The simulator excuses exactly these servers' pulses for 4.4 s, and counts the runs that need it.
 Its sites with slices now draw at most the lowest limit under which a gang of 1, 2 or 4 is sliced at all. Random drills, which have no excuse, do likewise:
 played in the simulator, 42 of them rose by at most 0.82 of the limit. About 700 random runs with slices or a tight limit, on several commits of this work, broke it in none, and none needed the excuse.
+
+## The end of a shift is a shift too
+
+In plan 53001018, power rose by 7,485 W in a second for which the book had claimed 7,284 W. The plan soon passed by chance, so it was traced on two earlier commits where it failed. One is 9e161ee1.
+
+No order was on its way at that moment. The leader took the ripple to be 4.1 kW, and it was 7.5, because one job's slices counted as 1.22 s long and lasted 0.61 s.
+A minute earlier that job had been shifted, resumed and paused again, all within about 2 s. A slicer takes the end of a shift like any other move, and keeps the former slices for 2.8 s.
+But a resume erased the record of the shift, so the agent did not know of them. It measured the stop just then, and logged the extra slice as an overrun of 0.60 s.
+
+The same wrong figure came from an agent that restarted during a shift, and from a step of the calendar. The agent's tests show all three.
+
+| option | verdict |
+| --- | --- |
+| Drop the former slices at a resume. | Not built. A resume can be too short for one step of the job, so two stalls of 1.6 s could join into one of 3.2 s. |
+| Also claim the ripple that rated stops would make. | Not built. It hides the wrong figure, which offers use too, and takes room wherever stops really are late. |
+| **Record a resume as a shift back to 0, and date no edge while former slices may run.** | Chosen. Reports then tell the leader of those slices, which its bounds had left out too. |
+
+With that change, both commits give the same four shifts, measure no overrun, and pass.
+
+A report names one former phase. So a job that is shifted a second time, resumed and paused again within 2.8 s has one slice that the bounds do not count.

@@ -293,3 +293,16 @@ def test_a_shift_moves_the_slices_with_no_longer_stall_and_ends_with_the_pause(y
     job.runner.resume()
     pause(job.runner)
     assert scan(job.runner).pattern == QUICK
+
+
+def test_a_pause_soon_after_the_end_of_a_shift_tells_of_the_shifted_slices(yard):
+    job = Ticker(yard, cgroups=False)
+    pause(job.runner)
+    job.runner.shift(0.3)
+    resumed_at = time.monotonic()
+    job.runner.resume()
+    assert not scan(job.runner).former_for_s
+    job.runner.pause()
+    rank = scan(job.runner)
+    assert (rank.shift_s, rank.former_shift_s) == (0.0, 0.3)
+    assert rank.former_for_s >= QUICK.doubled_for_s(time.monotonic() - resumed_at)

@@ -27,27 +27,25 @@ class StopWatch:
     def paused(self, rank: Rank | None, now: LeaseTime) -> None:
         """This agent has just paused it."""
         self.follow(rank, now)
-        self._stopped_at = self._paused_since
+        if not (rank and rank.former_for_s):
+            self._stopped_at = self._paused_since
 
     def follow(self, rank: Rank | None, now: LeaseTime) -> None:
         if rank is None or not rank.paused or rank.exit_code is not None:
             self._paused_since = self._stopped_at = self.pattern = None
             return
-        was_sliced = self.pattern is not None
-        if self.pattern and rank.pattern and rank.pattern.phase_s != self.pattern.phase_s:
-            # Until it has had a whole new slice, it runs in its former ones too.
-            self._paused_since = now + rank.pattern.period_s + rank.pattern.run_s
-            self._stopped_at = None
-        self.pattern = rank.pattern
+        was, self.pattern = self.pattern, rank.pattern
         if self._paused_since is None or rank.pausing:
             self._paused_since = now
         if rank.pausing:
             self._stopped_at = now
         if rank.pattern is not None:
             offset_s = self._runner.calendar() - now
-            if was_sliced and abs(offset_s - self._offset_s) > CALENDAR_STEP_S:
-                self._paused_since, self._stopped_at = now, None
-            self._offset_s = offset_s
+            stepped, self._offset_s = abs(offset_s - self._offset_s) > CALENDAR_STEP_S, offset_s
+            moved = was is not None and (stepped or rank.pattern.phase_s != was.phase_s)
+            # Until it has had a whole new slice, it runs in its former ones too.
+            if both_s := rank.pattern.doubled_for_s(0.0) if moved else rank.former_for_s:
+                self._paused_since, self._stopped_at = max(self._paused_since, now + both_s), None
 
     def note_lag(self, extra_lag_s: float | None) -> None:
         """None leaves the last finding as it is."""

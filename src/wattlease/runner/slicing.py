@@ -68,7 +68,7 @@ class Slicing:
         """Every file is made now, while the job cannot have filled the disk."""
         self.file.write_bytes(msgspec.json.encode(slices))
         self.gripped.unlink(missing_ok=True)
-        self.unshift()
+        self._forget_shift()
         self.loose.touch()
         for bell in self._bells:
             with suppress(FileExistsError):
@@ -88,12 +88,23 @@ class Slicing:
             return Shifting()
 
     def shift(self, shift_s: float) -> None:
-        shifting = Shifting(shift_s, self.shifting().shift_s, clock.now())
         with suppress(OSError):  # Its reports then show the leader that it has not moved.
-            write_private(self._shifting, msgspec.json.encode(shifting), sync=False)
+            self._note_shift(shift_s)
         self.attend(wake=True)
 
     def unshift(self) -> None:
+        """This is a shift too: a job that is soon paused again still has its former slices."""
+        try:
+            if self.shifting().shift_s:
+                self._note_shift(0.0)
+        except OSError:
+            self._forget_shift()
+
+    def _note_shift(self, shift_s: float) -> None:
+        shifting = Shifting(shift_s, self.shifting().shift_s, clock.now())
+        write_private(self._shifting, msgspec.json.encode(shifting), sync=False)
+
+    def _forget_shift(self) -> None:
         with suppress(OSError):
             self._shifting.unlink()
 

@@ -184,7 +184,7 @@ class PlantServer:
         paused = words[at.PAUSE][column] & 1 == 1
         pattern, reals = self._pattern(), self._board.reals
         shift_s, former_s, both_s = reals[at.SHIFT][column], reals[at.FORMER_SHIFT][column], 0.0
-        if pattern and shift_s != former_s:
+        if paused and pattern and shift_s != former_s:
             both_s = pattern.doubled_for_s(self._clock() - reals[at.SHIFTED_AT][column])
         return Rank(
             words[at.TOKEN][column],
@@ -259,8 +259,8 @@ class PlantServer:
     def resume(self) -> None:
         if self.paused:
             self._command(at.PAUSE, 0)
-            for row in (at.SHIFT, at.FORMER_SHIFT):
-                self._board.reals[row][self._column] = 0.0
+            if self._board.reals[at.SHIFT][self._column]:
+                self.shift(0.0)
 
     def shift(self, shift_s: float) -> None:
         reals, column = self._board.reals, self._column

@@ -12,6 +12,7 @@ from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.slices import PERIOD_S
+from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
 
 
@@ -48,6 +49,28 @@ def test_a_new_leader_counts_the_former_slices_of_jobs_that_the_last_one_has_jus
     shifts = view.envelope.server_table.shifts
     assert shifts.doubled(view.now)[shifted].all()
     assert shifts.doubled(view.now + 3 * PERIOD_S) is None
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("shifted_s", [1.0, 6.0])
+def test_a_shifted_job_that_is_resumed_and_paused_again_counts_in_its_shifted_slices(shifted_s):
+    live = sliced_site(40)
+    live.take_offer("e", 2, hold_s=60)
+    live.wait(8)
+    server = int(np.argmin(live.snapshot().top_run))
+    runner = live.cluster.servers[server].agent.hardware
+    runner.shift(1.0)
+    live.wait(shifted_s)
+    PlantServer.resume(runner)  # In place of two orders that the plan seldom gives.
+    runner.pause()
+    live.wait(1.2)
+    shifts = (view := live.snapshot()).envelope.server_table.shifts
+    assert (doubled := shifts.doubled(view.now + 1.5)) is not None and doubled[server]
+    assert shifts.former_s[server] == 1.0
+    assert (
+        np.max(view.former_slices_w(WHOLE_SITE))
+        >= view.pulses.height_w[view.units.row[server]] * 0.99
+    )
 
 
 def test_a_job_at_the_bottom_of_its_swing_does_not_prove_a_cap_at_that_level():

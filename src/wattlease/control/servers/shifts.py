@@ -31,7 +31,9 @@ class Shifts:
         unshare(self, "_told_s", "_told_at")
         self._told_s[server], self._told_at[server] = reply.shift_s, heard
         self._told_any = True
-        if reply.former_for_s and self._former_until[server] < heard:  # Another leader ordered it.
+        # Another leader ordered it, or a resume has sent the job back to where it came from.
+        is_news = self._former_until[server] < heard or self.former_s[server] == reply.shift_s
+        if reply.former_for_s and is_news:
             unshare(self, "former_s", "_former_until")
             until = heard + reply.former_for_s + LAST_SLICE_S
             self.former_s[server], self._former_until[server] = reply.former_s, until
