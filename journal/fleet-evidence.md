@@ -50,7 +50,7 @@ No random run had ever caught a leader that counts on a hold which it has only s
 
 The narrower excuse found one bug, in seed 70055. For up to a second after `share withdraw --all`, a site still quoted a floor, so the fleet offered power that the site then refused. It now quotes nothing. Seed 70011 was a false alarm: a baseline's seconds cannot be placed in true time across a step of the calendar, so such a one is no longer compared with the meter.
 
-Three more were open when the sweep ended. In seed 70031 a site's true power passed its own bound by 0.7%. In seed 70127 a site said that 7% of a hall's load had gone, though none had. In seed 80063 a fleet's offer of 10.7 kW was refused when taken, with 10.3 kW left. The floor was the same, and the baseline had fallen by 1.4%. A site's check allows for that, and the fleet's does not.
+Three more were open when that sweep of 270 runs ended. In seed 70031 a site's true power passed its own bound by 0.7%. In seed 70127 a site said that 7% of a hall's load had gone, though none had. In seed 80063 a fleet's offer of 10.7 kW was refused when taken, with 10.3 kW left. The floor was the same, and the baseline had fallen by 1.4%. A site's check allows for that, and the fleet's does not.
 
 ## A refusal's baseline, and two faults in the load
 

@@ -63,3 +63,19 @@ So one plant can stand for the whole campus. Splitting a hall over machines was 
 | from the start until every site was steady | 344 s |
 
 `48b83f74` passed on seed 930001, with an offer of 32.3 MW. Its first event delivered 115.6%, and lost 9.0%. `c1c761d2` passed on seed 930002, with 32.2 MW, 115.6% and 10.5%. [The manual](../docs/fleet-drills.md#measured) has the latest run.
+
+A run of `90acbde7` on eight cores, with seed 65200001, was given up after eight minutes. No core was idle, and 3,226 of the largest site's 12,000 servers were silent. Other tests shared those cores for the first five minutes, but the site got worse once they had stopped. The 8.2 cores in the table should have warned us.
+
+## Timing an acceptance
+
+The first timings came from a script that was not kept, so nobody could repeat them. `bench/fleet_acceptance.py` replaces it. Our kernel has no `netem`, so the benchmark carries the controllers' packets itself, between TUN devices. [The manual](../docs/fleet-drills.md#measured) has its figures. These are the first ones, for sites like `small` that were each 80 ms from the fleet's controllers:
+
+| from the request until the acceptance | controllers together; four sites on four cores | controllers 80 ms apart; two sites on two cores |
+| --- | --- | --- |
+| every site in reach, three events | 170 to 178 ms | 349 to 381 ms |
+| the fleet's leader killed 50 ms before | 277 ms | 861 ms |
+| the fleet's leader frozen 50 ms before | 556 ms | 1,072 ms |
+| killed 150 ms after | | 1,061 ms |
+| frozen 150 ms after | | 1,409 ms |
+
+Four sites are too many for two cores: they took 565 to 1,332 ms, and up to 2.0 s with a failover.
