@@ -30,6 +30,7 @@ from wattlease.reports.settlement.month import MoneyLine
 from wattlease.reports.settlement.parts import SETTLEMENT_PARTS
 
 NOON = "2026-10-15T12:00+02:00"  # A Thursday.
+NO_TOLERANCE = replace(CONTRACT, penalties=replace(CONTRACT.penalties, tolerance_share=0))
 
 
 @pytest.fixture(scope="module")
@@ -169,6 +170,13 @@ def test_overlapping_events_are_paid_for_each_watt_once(tmp_path, first, second,
     state = state_with(event("1", NOON, 30, **first), event("2", NOON, 30, **second))
     [interval] = settled(state, meter).runs[0].intervals
     assert (2 * interval.owed_mwh, 2 * interval.paid_mwh) == approx((owed_mw, paid_mw))
+
+
+def test_an_interval_that_delivers_just_what_it_owes_is_not_short_by_minus_zero(tmp_path):
+    lowered, span = instants(NOON, "2026-10-15T11:00Z", 15), ("2026-10-01T00Z", "2026-10-16T00Z")
+    meter = meter_file(tmp_path, lambda x: 29.9 if x in lowered else 30, *span)
+    month = settled(state_with(event("a", NOON, 30, drop_mw=0.1)), meter, NO_TOLERANCE)
+    assert [row["shortfall_mwh"] for row in rows(month, "intervals.csv")] == ["0"]
 
 
 def test_three_buyers_together_pay_for_one_fall(tmp_path):

@@ -115,7 +115,7 @@ class IntervalSettler:
             owed_mwh=owed_mwh,
             delivered_mwh=delivered_mwh,
             paid_mwh=min(given_mwh, owed_mwh * self._contract.prices.paid_up_to_share),
-            shortfall_mwh=max(round(required_mwh - given_mwh, 12), 0.0),
+            shortfall_mwh=max(0.0, round(required_mwh - given_mwh, 12)),
         )
 
 
