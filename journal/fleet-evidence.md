@@ -74,3 +74,15 @@ In `simulate --fleet --seed 53500228` a site's last report came at 18.02 s. The 
 The check allowed for a report that dies with its leader, but counted its 3 s back from the request. So it took that baseline at 18.4 s, and rejected the same one at 21.5 s, though the fleet could have learnt nothing in between. It now counts back from the leader's loss too, and allows only 1.5 s in either case. A planted leader that stops logging reports is caught in the same plan.
 
 Logging each report at once was not built. It would take up to an entry a second for each site, and still lose a report during its commit.
+
+## A baseline from one reading
+
+In `simulate --fleet --seed 65000116` a site of 8 servers was restored during an event, and so lost its record of power. Its new leader took one sample, and then the fleet sent the share again. That sample was the site's whole baseline for as long as it was held, and two later events counted from it. It read 38.2 kW for a true 37.5 kW. Swings had put the site at 37.8 kW a second earlier, so the readings' age explains up to half of the difference. The rest is within the meters' error. The fleet's baseline was 0.4% too high for it, and every event was kept.
+
+This is still open, and none of these options was built.
+
+| option | why not |
+| --- | --- |
+| The site calls so short a baseline unsure, and the fleet keeps its earlier one | The fleet would also keep its earlier figure for the load that has gone, which can be wrong by whole jobs. The site's own events would gain nothing |
+| The site waits for ten free seconds before it takes the share again | It could miss an accepted event |
+| The check allows a short baseline more error | That weakens the promise |
