@@ -59,6 +59,18 @@ def test_an_open_window_counts_only_so_far():
     assert (figures.window_s, figures.unsampled_s, figures.recovery_s) == (30, 0, None)
 
 
+@pytest.mark.parametrize(
+    ("next_s", "verdict", "explained"),
+    [(11, "kept", True), (9, "kept", False), (11, "missed", False)],
+)
+def test_a_kept_event_whose_first_low_sample_is_past_the_deadline_says_why(
+    next_s, verdict, explained
+):
+    report = EventReport(trace([*range(-10, 1), *range(next_s, 130)], verdict=verdict))
+    assert report.figures.time_to_target_s == next_s
+    assert ("so this reads late" in report.page()) == explained
+
+
 def test_a_target_that_is_never_reached_has_no_time():
     report = EventReport(trace(target_mw=30.0, verdict="missed"))
     assert report.figures.time_to_target_s is None
