@@ -65,6 +65,21 @@ A governor that stops short of pausing every job would be better, but every site
 The deeper target also showed that a site meter with no lag can read a pause before the servers' bounds allow for it, and is then disbelieved.
 Beside a reserve, a reading must now outlast one more look. I infer that an ordinary event can do the same, and left that alone.
 
+## The hold after recovery
+
+**Problem.** On real daemons, both relays and then the leader were restarted, one at a time. A firing with a `recovered_s` of 30 was released after 12.5 s, and read `kept`.
+The time of the last low frequency was only in their memories.
+
+| option | against |
+| --- | --- |
+| Log the time of recovery | A new field, and a leader can die before it logs it. Reasoned, not built |
+| Start the hold again if no relay knows | A relay that was cut off gives too early a time, which the second case of the test shows |
+| Always start it again | Failovers that come closer together than `recovered_s` would never release it. Reasoned, not built |
+| **Start it again, but stop at the event's logged end** | After a failover in that time, it is held up to a quarter longer |
+
+Every leader already kept that end 2.5 s or more past what it knew to be owed. The doubt never moves the end, so failovers do not add up.
+A low frequency that no leader ever heard of is still lost if every relay restarts before there is one.
+
 ## Still open
 
 | seeds | what happened |
