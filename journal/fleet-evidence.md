@@ -79,10 +79,15 @@ Logging each report at once was not built. It would take up to an entry a second
 
 In `simulate --fleet --seed 65000116` a site of 8 servers was restored during an event, and so lost its record of power. Its new leader took one sample, and then the fleet sent the share again. That sample was the site's whole baseline for as long as it was held, and two later events counted from it. It read 38.2 kW for a true 37.5 kW. Swings had put the site at 37.8 kW a second earlier, so the readings' age explains up to half of the difference. The rest is within the meters' error. The fleet's baseline was 0.4% too high for it, and every event was kept.
 
-This is still open, and none of these options was built.
+Seed 65000227 is of the same kind. A restored site of 6 servers had 1.7 free seconds, in which a job ended. Its oldest reading stands for the 8.3 s that it lacks, so it stated 39.6 kW, while the seconds that it named had a mean of 36.3 kW. That guess was good: the fleet's baseline was within 0.6% of its true last ten free seconds, and the ended job was taken off as load that had gone. But nothing said that it was a guess.
+
+This is still open. Only the first of these options was tried.
 
 | option | why not |
 | --- | --- |
+| Take the mean of only the seconds on record | Seed 65000227 then passes, but the fleet's baseline is 5.3% under its true last ten free seconds. It does nothing for a single reading |
 | The site calls so short a baseline unsure, and the fleet keeps its earlier one | The fleet would also keep its earlier figure for the load that has gone, which can be wrong by whole jobs. The site's own events would gain nothing |
 | The site waits for ten free seconds before it takes the share again | It could miss an accepted event |
 | The check allows a short baseline more error | That weakens the promise |
+
+The next thing to try is to give the missing seconds a range, as a silent server's have.
