@@ -46,3 +46,14 @@ On 20 simulated servers with a rating of 0.5 s, the sum's scatter fell from 7.0 
 - Status said `doing  raising servers` throughout an event. It is the last step that the leader took, and is now labelled so.
 - `history` printed an empty table for its first 10 minutes, with no reason.
 - Just after `control on`, the offer advised letting more jobs be paused, when they had only to be measured.
+
+## A second reader
+
+Another model that had read no source took the same path, with an inventory of 24 servers in the manual's trial. Shadow mode said 92.6 kW in 1 s and 105.0 kW in 10 s, and the real offers were 92.3 and 105.0.
+Events on a rack, the hall and the site were all `kept`, and the statement paid for what they owed.
+
+- The README said that every step could be tried on one machine, but the trial had no past jobs, no contract of its size and no meter file. No page showed a meter file at all. The trial now makes up all three, and says how to end it.
+- The manual's own example of past jobs was refused as too short, and its example of a reserve as too far ahead.
+- When status first said that a rack's jobs were measured, the baseline still had their pauses in it: 152 kW for 168. The figure in shadow mode was 15 to 17% low until that had passed. The manual now says to wait.
+- "Take the hall" gave no command, and the step that stops an agent never started it again.
+- An interval that delivered exactly what it owed had a shortfall of `-0`.
