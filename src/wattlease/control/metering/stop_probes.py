@@ -13,7 +13,7 @@ from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import JUST_RAISED
 from wattlease.control.servers.grants import Grants
-from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
@@ -340,7 +340,8 @@ def _even(
     """
     rows, draws, units = rows[: 2 * _at_once(snapshot)], snapshot.draws, snapshot.units
     rated = draws.as_rated
-    pulses = rated.pulses(units, snapshot.inventory.peak_w, snapshot.has_job)[rows]
+    of_all = rated.pulses(units, snapshot.inventory.peak_w, snapshot.has_job)
+    pulses = of_all[rows]
     workloads = snapshot.allocations.workload[units.heads[rows]]
     ripples_w = np.zeros((workloads.max() + 1, SLOTS))
     chosen: list[int] = []
@@ -361,7 +362,23 @@ def _even(
         all_w, squares, needed_w = all_w + height_w, squares + height_w**2, with_it_w
         if all_w >= most_w or len(chosen) >= _at_once(snapshot):
             break
-    return chosen, max(needed_w, 1.0) if chosen else 0.0
+    if not chosen:
+        return [], 0.0
+    count, lagging_w = _fit_if_late(snapshot, of_all, np.array(chosen), room_w)
+    return chosen[:count], max(needed_w, lagging_w, 1.0)
+
+
+def _fit_if_late(
+    snapshot: SiteSnapshot, pulses: Pulses, rows: Ints, room_w: float
+) -> tuple[int, float]:
+    """How many of these fit though a lag stretches each slice over the next, and in what room."""
+    count, workloads = len(rows), snapshot.allocations.workload[snapshot.units.heads[rows]]
+    while count > 1:
+        most_w = float(np.ptp(pulses[rows[:count]].widest_if_late_w(workloads[:count])))
+        if most_w <= room_w:
+            return count, most_w
+        count -= max(count // 8, 1)
+    return 1, 0.0
 
 
 def _at_its_cap(snapshot: SiteSnapshot) -> Mask:

@@ -6,7 +6,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Mask, first_of_run
 from wattlease.control.groups import Groups
 from wattlease.control.servers.draws import Draws
-from wattlease.control.servers.ripple import SLOTS
+from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.slices import PERIOD_S
 
@@ -47,12 +47,16 @@ def ripple_of_w(snapshot: SiteSnapshot, few: Mask, cap_w: Floats) -> Floats:
 
 def unmeasured_ripple_w(snapshot: SiteSnapshot, paused: Mask) -> Floats | float:
     """Slices that count as giving nothing may yet give all that is rated, and rise by as much."""
+    pulses = unmeasured_pulses(snapshot, paused)
+    return 0.0 if pulses is None else pulses.ripple_w()
+
+
+def unmeasured_pulses(snapshot: SiteSnapshot, paused: Mask) -> Pulses | None:
     draws = snapshot.draws
     unknown = paused & (draws.duty > 0)
     if not (unknown.any() and (unknown := unknown & ~rippling(draws)).any()):
-        return 0.0
-    rated = draws.as_rated
-    return rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown).ripple_w()
+        return None
+    return draws.as_rated.pulses(snapshot.units, snapshot.loosest_cap_w, unknown)
 
 
 def doubts_w(snapshot: SiteSnapshot, run: Mask) -> list[Floats]:

@@ -14,7 +14,13 @@ from numpy.lib.stride_tricks import sliding_window_view
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.groups import Groups
-from wattlease.control.plan.doubts import doubts_w, hedge_w, ripple_of_w, unmeasured_ripple_w
+from wattlease.control.plan.doubts import (
+    doubts_w,
+    hedge_w,
+    ripple_of_w,
+    unmeasured_pulses,
+    unmeasured_ripple_w,
+)
 from wattlease.control.plan.raises import Raises
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
@@ -57,12 +63,18 @@ class SiteRipple:
         """Those of the shapes in which silent servers do what the bounds take them to."""
         snapshot = self._snapshot
         paused = ~((snapshot.silent & snapshot.top_run) | (~snapshot.silent & self._run))
-        all_w = self.known_w + unmeasured_ripple_w(snapshot, paused)
+        unmeasured = unmeasured_pulses(snapshot, paused)
+        all_w = self.known_w + (0.0 if unmeasured is None else unmeasured.ripple_w())
         shapes_w = all_w[None]
         if all_w.any():
             lasting_w = all_w - self.known_w + self.lasting.ripple_w()
             former_w = snapshot.former_slices_w(WHOLE_SITE)
             shapes_w = np.array([all_w, lasting_w, all_w + former_w, lasting_w + former_w])
+        if unmeasured is not None and (slicing := unmeasured.height_w > 0).any():
+            workload = snapshot.allocations.workload[snapshot.units.heads[slicing]]
+            late_w = unmeasured[slicing].widest_if_late_w(workload, self.known_w)
+            if np.ptp(late_w) > np.ptp(shapes_w) + 1:
+                shapes_w = np.vstack([shapes_w, late_w])
         return shapes_w
 
     @cached_property

@@ -1,6 +1,6 @@
 """The ripple that sliced jobs make together: their draw over one period, less its mean."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -12,6 +12,8 @@ SLOTS = round(PERIOD_S / SLOT_S)
 _APART = np.abs(np.subtract.outer(np.arange(SLOTS), np.arange(SLOTS)))
 _BENT = _APART * (SLOTS - _APART) / (2 * SLOTS) - (SLOTS**2 - 1) / (12 * SLOTS)
 """Row `n` bends up by 1 in slot `n`, and down by as much over the whole period. Its mean is 0."""
+LAGS_S = np.arange(0.0, 1.5, 0.2)
+"""Tried for stops that are not yet measured. A longer lag leaves hardly a gap between slices."""
 
 
 def clipped_slice(
@@ -41,6 +43,20 @@ class Pulses:
 
     def __getitem__(self, chosen: Ints | Mask) -> "Pulses":
         return Pulses(*(getattr(self, name)[chosen] for name in self.__dataclass_fields__))
+
+    def widest_if_late_w(self, workload: Ints, beside_w: Floats | float = 0.0) -> Floats:
+        """The sum with another ripple, if each workload's stops lag so as to make it widest."""
+        _, group = np.unique(workload, return_inverse=True)
+        late = (replace(self, length_s=np.minimum(self.length_s + x, PERIOD_S)) for x in LAGS_S)
+        by_group_w = np.stack([x.ripples_w(group, group.max() + 1) for x in late], axis=1)
+        sum_w = np.zeros(SLOTS) + beside_w
+        spans_w = np.subtract.outer(sum_w, sum_w)
+        for by_lag_w in by_group_w:
+            spans_w += (by_lag_w[:, :, None] - by_lag_w[:, None]).max(axis=0)
+        peak, trough = divmod(int(spans_w.argmax()), SLOTS)
+        for by_lag_w in by_group_w:
+            sum_w += by_lag_w[np.argmax(by_lag_w[:, peak] - by_lag_w[:, trough])]
+        return sum_w
 
     def ripple_w(self, share: Floats | Mask | float = 1.0) -> Floats:
         """One element a slot, with this share of each pulse."""
