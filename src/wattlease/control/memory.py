@@ -15,6 +15,7 @@ Logged, and so read from the ledger:
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
   `CeilingKeeper`, `Ceilings`   the longest leases and highest grants that servers may hold
+  `CatchUps`               the targets that have given way to a minute's limit, and their lines
   `StraySwings`            the largest step seen in load of no known job
   `Smoother.*`             the troughs of the jobs that are smoothed
   `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
@@ -48,7 +49,7 @@ At its worst:
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `Governor`               prices, and the credit or debt of a window's mean so far
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
-  `Glides.*`, `Stagger`    the way down to each target, and the order in which leases would end.
+  `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the log allows
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
@@ -69,12 +70,19 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.entries import (
     ActedFor,
+    CatchUpsSet,
     ShutdownsFailed,
     StartGranted,
     StraysStepped,
     SwingsSeen,
 )
-from wattlease.ledger.memory import MEMORY_FROM_FORMAT, GrantedStart, Preparations, SeenSwing
+from wattlease.ledger.memory import (
+    MEMORY_FROM_FORMAT,
+    CatchUp,
+    GrantedStart,
+    Preparations,
+    SeenSwing,
+)
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import ReserveStart
 
@@ -100,6 +108,7 @@ class Memory:
         )
         halls = None, *inventory.site.halls
         self.inherited_offers = tuple(x for x in logged.offers if x.hall in halls)
+        self.inherited_catch_ups = tuple(logged.catch_ups or ())
 
     @property
     def is_logged(self) -> bool:
@@ -131,6 +140,15 @@ class Memory:
     def note_swings(self, seen: dict[int, SeenSwing]) -> None:
         if self.is_logged and seen != self._ledger.state.memory.swings:
             self._decisions.decide(SwingsSeen, SwingsSeen(seen))
+
+    def note_catch_ups(self, catch_ups: list[CatchUp], within_w: float) -> None:
+        """One is logged when it begins, when it ends, and when its aim has moved by `within_w`."""
+        logged_w = {x.limit: x.aim_w for x in self._ledger.state.memory.catch_ups or ()}
+        if self.is_logged and (
+            logged_w.keys() != {x.limit for x in catch_ups}
+            or any(abs(x.aim_w - logged_w[x.limit]) > within_w for x in catch_ups)
+        ):
+            self._decisions.decide(CatchUpsSet, CatchUpsSet(catch_ups))
 
     def tick(self) -> None:
         """Log whatever the ledger lacks: the log may have been busy, or the event not yet in it."""

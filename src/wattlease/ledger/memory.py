@@ -2,7 +2,7 @@
 
 from datetime import datetime, timedelta
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from wattlease.model.api import GRANT_LIFE_S, ReserveStart
 
@@ -85,6 +85,18 @@ class LoggedCeilings(Struct):
     """That inventory, packed, once another has replaced it."""
 
 
+class CatchUp(Struct, frozen=True):
+    """A target that has given way to the minute's limit. See `control/power/catch_ups.py`."""
+
+    limit: tuple[str, int, int]
+    """Its event or standing limit, the revision of that, and the part of its window."""
+    promised: bool
+    target_w: float
+    aim_w: float
+    calendar_s: float
+    """With `aim_w`: a point on the line along which its scope is sinking."""
+
+
 class LoggedMemory(Struct):
     acting: dict[str, Preparations] = {}
     """The events for which jobs have left or servers have been switched off."""
@@ -101,6 +113,7 @@ class LoggedMemory(Struct):
     vacated: list[Vacated] = []
     """Oldest first. Their meters may still show the job or its fans, which is no other load."""
     ceilings: LoggedCeilings | None = None
+    catch_ups: list[CatchUp] | UnsetType = UNSET
 
     def set_ceilings(self, new: LoggedCeilings | None) -> None:
         """A leader may log some after the site change that ends its term."""

@@ -20,6 +20,8 @@ def doubt_servers(
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
     state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
     state.asleep = dict.fromkeys(state.asleep, "waking")
+    if state.memory.catch_ups:  # They may have ended, and then their targets bind again.
+        state.memory.catch_ups = []
     # A server that was dead then may have been mended and given a job.
     state.service = {name: "drained" if x == "dead" else x for name, x in state.service.items()}
     for job in state.jobs.values():

@@ -6,6 +6,7 @@ a stair at a time where caps are not enough. Nothing rises without a leader, so 
 from the orders that have been given.
 """
 
+import dataclasses
 from math import ceil
 
 import numpy as np
@@ -14,13 +15,24 @@ from msgspec.structs import replace
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, excess, sum_by
 from wattlease.control.bounds.cover import cover_w, unspent
-from wattlease.control.limits import Limit
+from wattlease.control.limits import Limit, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.ladder import Ladder
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import MINUTE_S
 from wattlease.model.triggers import Timer
+
+
+def when_caught_up(limit: Limit, view: SiteSnapshot) -> Limit:
+    """A limit that has given way, due when the usual pace would reach it, with a lead to spare.
+
+    By its own deadline most of its stairs would lie in the past, and relays would take all at once.
+    """
+    site = view.inventory.site
+    gap_w = Shed(view).settled_w(its := levels(limit, view)) - its.aim_w
+    needed_s = gap_w / ramp_limit.fall_pace_w_per_s(site) + lead_s(site.timing, site.ratings)
+    return dataclasses.replace(limit, due=max(limit.due, view.now + needed_s))
 
 
 def in_stairs(timer: Timer, ladder: Ladder, limit: Limit, view: SiteSnapshot) -> list[Timer]:

@@ -7,21 +7,30 @@ for it and for its glide, until little is left to shed.
 
 A target never gives way while the servers that answer can meet it. Admission counts silent servers
 in the same way, so those that were silent when an event was accepted do not loosen it.
+
+A catch-up lasts until its scope has caught up. It is logged, so that a new leader goes on along the
+same line, and it passes to the terms of an amendment that are no deeper.
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Mask
 from wattlease.control.limits import Limit, LimitId, lead_s
+from wattlease.control.memory import Memory
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.shared_pace import is_steep
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.memory import CatchUp
 from wattlease.model.timing import LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 LOST_SHARE = 0.25
 """Of the servers. It is far over the fault budget, so a few dead ones never loosen a target."""
+LOGGED_EVERY_S = 2.0
+"""While a line sinks. A failover delays a catch-up by up to this, besides its own length."""
 
 
 def unhurried(limit: Limit, view: SiteSnapshot) -> Limit:
@@ -45,34 +54,69 @@ def aimed_at(limit: Limit, aim_w: float, view: SiteSnapshot) -> Limit:
     return replace(limit, target_w=target_w, baseline_w=baseline_w, ordered_w=None)
 
 
+class _Line(NamedTuple):
+    at: LeaseTime
+    """The time of its point on this leader's own clock, which no step of the calendar moves."""
+    point: CatchUp
+    inherited: bool = False
+
+    def aim_w(self, now: LeaseTime, pace_w: float, present_w: float) -> float:
+        """Between leaders it sinks no further than its scope. To make up that time is a step."""
+        since_s = max(now - self.at, 0.0)  # The last leader's calendar may have been ahead.
+        sunk_w = self.point.aim_w - pace_w * since_s
+        return max(sunk_w, min(self.point.aim_w, present_w)) if self.inherited else sunk_w
+
+
 class CatchUps:
-    def __init__(self) -> None:
-        self._aims_w: dict[LimitId, tuple[LeaseTime, float]] = {}
+    def __init__(self, memory: Memory, clock: CalendarClock) -> None:
+        self._memory, self._clock = memory, clock
+        self._lines = {
+            x.limit: _Line(x.calendar_s - clock.seconds(0), x, inherited=True)
+            for x in memory.inherited_catch_ups
+        }
         self.stand_ins: dict[LimitId, Limit] = {}
         """By limit that is not being kept: what the governor works to in its place."""
 
     def step(self, view: SiteSnapshot, governed: list[Limit], ahead: list[Limit]) -> None:
         """`ahead` has the limits whose glides may have begun."""
-        last, now, site = self._aims_w, view.now, view.inventory.site
+        now, site = view.now, view.inventory.site
         begun = {x.identity for x in governed}
         limits = governed + [x for x in ahead if x.identity not in begun]
+        last = {x.identity: line for x in limits if (line := self.line_of(x))}
         lost = bool(limits) and are_many(_lost(view), view)
         gentle = (x for x in limits if not is_steep(x, view))
         stalled = (x for x in gentle if x.identity in last or (lost and is_out_of_reach(x, view)))
         behind = [x for x in stalled if x.identity in begun or _is_too_late(x, view)]
         pace_w = ramp_limit.fall_pace_w_per_s(site) / max(len({x.scope for x in behind}), 1)
-        usual_w, self._aims_w, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
+        usual_w, self._lines, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
         for limit in behind:
             its = levels(eased := unhurried(limit, view), view)
             present_w = Shed(view).settled_w(its)
-            at, was_w = last.get(limit.identity, (now, present_w))
+            line = last.get(limit.identity)
+            aim_w = line.aim_w(now, pace_w, present_w) if line else present_w
             # A job that was lowered whole may leave the scope under it, which must not hurry it.
-            aim_w = min(was_w - pace_w * (now - at), present_w + ramp_limit.largest_dip_w(site))
+            aim_w = min(aim_w, present_w + ramp_limit.largest_dip_w(site))
             # It waits for a scope that cannot follow, but gets far enough ahead to be obeyed.
             aim_w = max(aim_w, present_w - its.band_w - usual_w)
             if aim_w > levels(limit, view).aim_w + usual_w:
-                self._aims_w[limit.identity] = now, aim_w
+                terms = limit.identity, limit.promised, float(limit.target_w)
+                point = CatchUp(*terms, float(aim_w), self._clock.seconds(now))
+                self._lines[limit.identity] = _Line(now, point)
                 self.stand_ins[limit.identity] = aimed_at(eased, aim_w, view)
+        points = [x.point for x in self._lines.values()]
+        self._memory.note_catch_ups(points, LOGGED_EVERY_S * ramp_limit.fall_pace_w_per_s(site))
+
+    def line_of(self, limit: Limit) -> _Line | None:
+        """Its own, or that of the terms which it amends."""
+        amended = (x for x in self._lines.values() if _carries_on(limit, x.point))
+        return self._lines.get(limit.identity) or next(amended, None)
+
+
+def _carries_on(limit: Limit, earlier: CatchUp) -> bool:
+    """A deeper target is a new promise, and so is each step of a standing limit."""
+    name, revision, _ = earlier.limit
+    amends = limit.id == name and limit.revision > revision and not limit.moving
+    return amends and limit.promised == earlier.promised and limit.target_w >= earlier.target_w
 
 
 def are_many(silent: Mask, view: SiteSnapshot) -> bool:

@@ -61,7 +61,7 @@ class Glides:
         self._heights: dict[LimitId, _Height] = {}
         self._unders_w: dict[LimitId, tuple[LeaseTime, float]] = {}
         """By limit: when it was last planned for, and how far under its target that plan came."""
-        self._catch_ups = CatchUps()
+        self._catch_ups = CatchUps(commitments.memory, commitments.clock)
         self.limits: list[Limit] = []
         """The lowest glide of each scope, for the governor."""
         self.ahead: list[Limit] = []
@@ -81,9 +81,14 @@ class Glides:
         """The events whose targets have had to give way to the minute's limit."""
         return frozenset(each.id for each in self._catch_ups.stand_ins.values())
 
+    def is_catching_up(self, limit: Limit) -> bool:
+        """Also true of one that is new, if it goes on with the catch-up of the terms it amends."""
+        return self._catch_ups.line_of(limit) is not None
+
     def step(self, view: SiteSnapshot) -> None:
         now, version = view.now, self._commitments.version
         if not ramp_limit.has_minute_limit(site := view.inventory.site):
+            self._commitments.memory.note_catch_ups([], 0.0)  # A site change may have removed it.
             return
         pace_w = ramp_limit.fall_pace_w_per_s(site)
         if sinks := now >= self._stepped_at + STEP_S or version != self._version:
