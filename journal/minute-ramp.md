@@ -185,6 +185,31 @@ That counted as 142% of the limit in plan 53000014, and as 470% in 51010236.
 Plan 51010236 still fails, at 230%. The request's first orders go out before any is unanswered, and land 5 s after it was refused.
 To give no order to a server whose relays have both stopped answering might mend that plan, but not a stall that begins with the request.
 
+## A catch-up that was forgotten
+
+Only the leader that began a catch-up knew of it. Its successor saw a scope far over its target with every server answering, and shed the rest at once.
+The same knowledge was missing in three more places. These runs have 20 simulated servers, all of which were cut off for about two minutes of a glide.
+
+| during the catch-up | largest change, before | now | what mends it |
+| --- | --- | --- | --- |
+| the leader is killed | 208% of the limit | 81% | The log has each catch-up, and a point on its line. |
+| the site file changes, which begins a term | 211% | 81% | The same. |
+| an amendment shortens the hold | 210% | 81% | A later revision that is no deeper takes over the line, and gets no first shot of pauses. |
+| every controller dies 7 s before the deadline | 274% | 73% | The relays' stairs are timed for when the pace would arrive. By the deadline they all lay in the past. |
+| the same, and they return after 15 s | 274% | 84% | All of the above. |
+
+| option | verdict |
+| --- | --- |
+| A new leader catches up whenever it finds a scope over its target. | Not built. It needs no entry, but any failover could then loosen a target inside the fault budget. |
+| Log only that the target has given way. | Not built. A successor would begin its line at the scope, and so pause one large job straight after another. |
+| Log the line, and let it sink while there is no leader. | 101% in the last run above. The site had stood still for 10 s, and the successor made that up in a step. |
+| **Log the line every 2 s. Between leaders it sinks no further than its scope did.** | Chosen. A failover delays the target by up to 2 s more than its own length. |
+
+A site that has never had a catch-up logs nothing, and its snapshots have no new field. A restore voids catch-ups, since the backup's may have ended.
+
+One case is left. An amendment that adds 2 kW within 30 s is judged by what it adds, although 17 kW of the old target are still owed. That counted as 210% before, and counts as 183% now.
+Admission would have to count the rest of a catch-up against the pace, and refuse it.
+
 ## Results
 
 `gentle` on real processes, with 12,000 servers on one machine:

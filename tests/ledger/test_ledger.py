@@ -2,14 +2,17 @@ from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 from random import Random
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from wattlease.ledger import entries as e
 from wattlease.ledger.event_book import KEPT_TRACES
+from wattlease.ledger.memory import CatchUp
 from wattlease.ledger.points import points_of
 from wattlease.ledger.records import FORMAT, EventRecord, Point, State
+from wattlease.ledger.restoring import doubt_servers
 from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model.api import EventRequest
 from wattlease.model.failures import Blame
@@ -242,3 +245,13 @@ def test_a_long_trace_is_thinned_evenly_and_keeps_its_shed_and_its_worst_point()
     assert offsets[:300] == list(range(300))
     assert 777 in offsets
     assert max(after - before for before, after in pairwise(offsets)) < 60
+
+
+def test_a_catch_up_outlasts_a_snapshot_but_not_a_restore():
+    ledger, catch_ups = running(), [CatchUp(("e", 0, 1), True, 100.0, 150.0, NOON.timestamp())]
+    assert b"catch_ups" not in msgspec.msgpack.encode(ledger.state.memory)
+    apply(ledger, e.CatchUpsSet(catch_ups))
+    state = decode(encode(ledger.state))
+    assert state.memory.catch_ups == catch_ups
+    doubt_servers(state, first_term=2, last_job=9, listed=(), age_s=60.0)
+    assert not state.memory.catch_ups
