@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from wattlease.ledger import entries as e
 from wattlease.ledger.event_book import KEPT_TRACES
-from wattlease.ledger.memory import CatchUp
+from wattlease.ledger.memory import LoggedCatchUp
 from wattlease.ledger.points import points_of
 from wattlease.ledger.records import FORMAT, EventRecord, Point, State
 from wattlease.ledger.restoring import doubt_servers
@@ -248,7 +248,10 @@ def test_a_long_trace_is_thinned_evenly_and_keeps_its_shed_and_its_worst_point()
 
 
 def test_a_catch_up_outlasts_a_snapshot_but_not_a_restore():
-    ledger, catch_ups = running(), [CatchUp(("e", 0, 1), True, 100.0, 150.0, NOON.timestamp())]
+    ledger, catch_ups = (
+        running(),
+        [LoggedCatchUp(("e", 0, 1), True, 100.0, 150.0, NOON.timestamp())],
+    )
     assert b"catch_ups" not in msgspec.msgpack.encode(ledger.state.memory)
     apply(ledger, e.CatchUpsSet(catch_ups))
     state = decode(encode(ledger.state))

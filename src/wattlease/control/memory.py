@@ -78,8 +78,8 @@ from wattlease.ledger.entries import (
 )
 from wattlease.ledger.memory import (
     MEMORY_FROM_FORMAT,
-    CatchUp,
     GrantedStart,
+    LoggedCatchUp,
     Preparations,
     SeenSwing,
 )
@@ -141,7 +141,7 @@ class Memory:
         if self.is_logged and seen != self._ledger.state.memory.swings:
             self._decisions.decide(SwingsSeen, SwingsSeen(seen))
 
-    def note_catch_ups(self, catch_ups: list[CatchUp], within_w: float) -> None:
+    def note_catch_ups(self, catch_ups: list[LoggedCatchUp], within_w: float) -> None:
         """One is logged when it begins, when it ends, and when its aim has moved by `within_w`."""
         logged_w = {x.limit: x.aim_w for x in self._ledger.state.memory.catch_ups or ()}
         if self.is_logged and (

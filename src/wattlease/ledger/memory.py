@@ -85,7 +85,7 @@ class LoggedCeilings(Struct):
     """That inventory, packed, once another has replaced it."""
 
 
-class CatchUp(Struct, frozen=True):
+class LoggedCatchUp(Struct, frozen=True):
     """A target that has given way to the minute's limit. See `control/power/catch_ups.py`."""
 
     limit: tuple[str, int, int]
@@ -113,7 +113,7 @@ class LoggedMemory(Struct):
     vacated: list[Vacated] = []
     """Oldest first. Their meters may still show the job or its fans, which is no other load."""
     ceilings: LoggedCeilings | None = None
-    catch_ups: list[CatchUp] | UnsetType = UNSET
+    catch_ups: list[LoggedCatchUp] | UnsetType = UNSET
 
     def set_ceilings(self, new: LoggedCeilings | None) -> None:
         """A leader may log some after the site change that ends its term."""

@@ -23,7 +23,7 @@ from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.shared_pace import is_steep
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.memory import CatchUp
+from wattlease.ledger.memory import LoggedCatchUp
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -54,10 +54,10 @@ def aimed_at(limit: Limit, aim_w: float, view: SiteSnapshot) -> Limit:
     return replace(limit, target_w=target_w, baseline_w=baseline_w, ordered_w=None)
 
 
-class _Line(NamedTuple):
+class _SinkingLine(NamedTuple):
     at: LeaseTime
     """The time of its point on this leader's own clock, which no step of the calendar moves."""
-    point: CatchUp
+    point: LoggedCatchUp
     inherited: bool = False
 
     def aim_w(self, now: LeaseTime, pace_w: float, present_w: float) -> float:
@@ -71,7 +71,7 @@ class CatchUps:
     def __init__(self, memory: Memory, clock: CalendarClock) -> None:
         self._memory, self._clock = memory, clock
         self._lines = {
-            x.limit: _Line(x.calendar_s - clock.seconds(0), x, inherited=True)
+            x.limit: _SinkingLine(x.calendar_s - clock.seconds(0), x, inherited=True)
             for x in memory.inherited_catch_ups
         }
         self.stand_ins: dict[LimitId, Limit] = {}
@@ -100,19 +100,19 @@ class CatchUps:
             aim_w = max(aim_w, present_w - its.band_w - usual_w)
             if aim_w > levels(limit, view).aim_w + usual_w:
                 terms = limit.identity, limit.promised, float(limit.target_w)
-                point = CatchUp(*terms, float(aim_w), self._clock.seconds(now))
-                self._lines[limit.identity] = _Line(now, point)
+                point = LoggedCatchUp(*terms, float(aim_w), self._clock.seconds(now))
+                self._lines[limit.identity] = _SinkingLine(now, point)
                 self.stand_ins[limit.identity] = aimed_at(eased, aim_w, view)
         points = [x.point for x in self._lines.values()]
         self._memory.note_catch_ups(points, LOGGED_EVERY_S * ramp_limit.fall_pace_w_per_s(site))
 
-    def line_of(self, limit: Limit) -> _Line | None:
+    def line_of(self, limit: Limit) -> _SinkingLine | None:
         """Its own, or that of the terms which it amends."""
         amended = (x for x in self._lines.values() if _carries_on(limit, x.point))
         return self._lines.get(limit.identity) or next(amended, None)
 
 
-def _carries_on(limit: Limit, earlier: CatchUp) -> bool:
+def _carries_on(limit: Limit, earlier: LoggedCatchUp) -> bool:
     """A deeper target is a new promise, and so is each step of a standing limit."""
     name, revision, _ = earlier.limit
     amends = limit.id == name and limit.revision > revision and not limit.moving
