@@ -117,3 +117,20 @@ With even releases already in, holding took the rise from 85 to 74 MJ, on arrays
 
 A gang is held if the room that it frees over the climb is more than its own return will claim, so no size had to be chosen. My first rule for letting go went by the ramp limit alone.
 Under a very tight limit some small gap would always have been left, and the gangs held for ever. The gap must now also exceed their swings.
+
+## On fresh seeds
+
+The 5.2% above did not come again. Both later runs on real processes kept every limit, and missed both aims. Megajoules are a rough sum from the meter.
+
+| seed | unused share | work lost | leases lapsed | MJ until the cut | cut and after | at the floor | the rise |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64000012 | 11.5% | 8.96% | 14,064 | 20 | 17 | 17 | 192 |
+| 64000017 | 7.8% | 8.53% | 600 | 35 | 56 | 10 | 67 |
+
+The first was my mistake: at 173 s I started a third cluster of 12,000 servers on the same eight cores, and status reads slowed from that moment.
+The second shared them with one other for its first 48 s, and showed no sign of being starved. Its rise was as quick as before, and it lost in two other places.
+
+- After the first limit it paused about 800 servers, and was 2.3 MW under. The other run paused none there.
+- While the servers were cut off, it stayed 1 MW under the limit. The other run was within 0.3 MW after 15 s.
+
+Neither is traced. The second looks like [a new leader's count of paused servers that it cannot hear](what-may-follow.md#the-site-that-stayed-20-under-its-target), which I did not check.
