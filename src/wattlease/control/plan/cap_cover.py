@@ -49,14 +49,15 @@ def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> flo
     return max(cover_w, risk.whole_failures_w + saving_w)
 
 
-def launch_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> float:
+def launch_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime, alone: bool) -> float:
     """That room for the largest launch that is waiting, or 0 if none is.
 
     Resumes can go a few at a time, as earlier caps are proved. A gang is launched all at once.
+    With `alone`, it is the room that will be needed once the scope's other caps have been proved.
     """
     if not len(servers := np.flatnonzero(unlaunched(view) & view.inventory.within(scope))):
         return 0.0
     extra_w, row = unproved_w(view, servers, view.cap_w[servers]), view.units.row[servers]
     largest = row == row[np.bincount(row, extra_w)[row].argmax()]
-    risk = RiskSums.of(confirmed(view, at).terms.risks, scope)
+    risk = RiskSums() if alone else RiskSums.of(confirmed(view, at).terms.risks, scope)
     return cover_after_w(risk, extra_w[largest], view.ratings)

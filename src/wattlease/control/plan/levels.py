@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swings_within_w
 from wattlease.control.limits import Limit
@@ -85,7 +86,11 @@ def levels(
     rise_w = aim_w + min(max(credit_j / REPAY_S, band_w), ceiling_w - aim_w - band_w)
     owed_w = min(max(credit_j / REPAY_S + band_w, aim_w - top_w), 0.0)
     at = max(limit.due, snapshot.now)
-    if cover_w := launch_cover_w(snapshot, scope, at):
+    # An event's first caps are soon proved. Under a minute's limit, a launch waits for that, since
+    # more shedding to cover them would be a fall beyond the drop, and slow to give back.
+    proving = not limit.moving and snapshot.now < limit.due + 2 * snapshot.ratings.cap_check_s
+    alone = proving and ramp_limit.has_minute_limit(snapshot.inventory.site)
+    if cover_w := launch_cover_w(snapshot, scope, at, alone):
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
     bounds_w = rise_w, ceiling_w, top_w
     return Levels(

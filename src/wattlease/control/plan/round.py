@@ -23,6 +23,7 @@ from wattlease.control.plan.raises import MISJUDGED, Raises, wanted_raises
 from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.plan.slow_caps import with_slow_caps_working
 from wattlease.control.plan.steadying import steadied_caps_w, steadied_servers
 from wattlease.control.plan.turn_room import (
     room_to_resume_w,
@@ -112,8 +113,8 @@ def plan(given: PlanInput) -> RoundPlan:
 
 
 def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
-    given = replace(given, view=with_uncapped_at_peak(given.view))
-    view, parking, shed = given.view, given.parking, Shed(given.view)
+    view = with_slow_caps_working(with_uncapped_at_peak(given.view), given.limits)
+    given, parking, shed = replace(given, view=view), given.parking, Shed(view)
     shed.smooth()
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))

@@ -93,8 +93,23 @@ class Shed:
         self.cap_w[at] = np.minimum(cap_w, np.maximum(np.floor(part_w), plan.cap_w[at]))
 
     def caps_can_land(self, levels: Levels) -> bool:
-        site = self._snapshot.inventory.site
-        return levels.at - self._snapshot.now >= quick_s(site.timing, self._snapshot.ratings)
+        """Whether caps should go first, and pauses only make up what they leave."""
+        view, left_s = self._snapshot, levels.at - self._snapshot.now
+        if left_s < quick_s(view.inventory.site.timing, view.ratings):
+            return False
+        return left_s >= UNTIMED_CAP_S or not self._would_shed_twice(levels.limit.scope)
+
+    def _would_shed_twice(self, scope: int) -> bool:
+        """Untimed caps count for nothing, so jobs are paused in their place. Then they land too.
+
+        That matters only under a minute's limit, since any other site gives it back in seconds.
+        """
+        view, inventory = self._snapshot, self._snapshot.inventory
+        if not (ramp_limit.has_minute_limit(inventory.site) and inventory.untimed.any()):
+            return False
+        cappable_w = excess(view.top_w - view.draws.level_w(view.least_cap_w, view.top_run))
+        untimed_w = inventory.total(cappable_w * (inventory.untimed & view.controlled), scope)
+        return untimed_w > ramp_limit.usual_move_w(inventory.site)
 
     def excess_w(self, levels: Levels) -> float:
         return self._worst(levels)[0] - levels.ceiling_w
