@@ -150,6 +150,40 @@ Both were looked at again, and neither is mended. In 196 fresh runs they were me
 | 53000051, 108% | Three halls of ten sliced jobs each needed 3 to 4 kW of room for their ripples, under a limit of 17 kW. Whole jobs were also paused before others were resumed in their place. | Forbid such swaps, and refuse what the ripples would take over the limit. Small sites would lose offers, and jobs their turns. |
 | 53100338, 136% | Half of the agents froze 0.35 s before the request, and did not yet count as silent. The others were shed, and it was refused. | Call the roll before shedding. That only narrows the gap, and takes time on which offers count. To accept before shedding would close it, and give up the servers' confirmation. |
 
+## Over-delivery, traced order by order
+
+Logging each lowering with its reason showed four causes. Three have a rule now, and each rule applies only under a minute's limit.
+
+| cause | rule | shed beyond the drop, before and after |
+| --- | --- | --- |
+| Untimed caps count for nothing in a 3 s event. They were ordered all the same, and then jobs were paused for the whole drop too. | Pause first, if such caps could take over a tenth of the limit. | 42 and 15 kW, on 40 servers with a limit of 20 |
+| Agents check caps by the site file's time, so they report all slow ones as failed. The leader counted those at their full draw. | Plan as if they work, if readings are a quarter of the way down and there is time to make up for them. | 35 and 6 kW, with caps of 2.8 s and a deadline of 12 s |
+| A waiting launch lowered the aim by the cover for all the caps that had just been ordered: 9.7 kW in 53100124, for a drop of 12. | Until just after the deadline, make room only for the launch's own caps. | see below |
+
+The first had been listed as caps that seemed to fail, which was a wrong guess. Its test could also never pass, since it made no allowance for the drop.
+
+Plan 53100124 had come under the limit by chance. It needs both of the last two rules, since without either the same jobs are paused for the other reason.
+
+| rules | lowest power, from 131 kW | share of the limit |
+| --- | --- | --- |
+| neither | 101.6 kW | 95% |
+| only the launch's | 101.3 kW | 95% |
+| only the wait for slow caps | 103.0 kW | 92% |
+| both | 110.3 kW | 83% |
+
+**What stays.** With caps of 4 s against a rating of 2, the reports of failure outlast the wait. Deadlines of 5, 7 and 10 s still shed 30 to 39 kW beyond the drop, and those of 14 and 30 s under 4 kW.
+The mend would be to give agents the measured time. That was not built: their ratings are a checksummed part of the roster, which follows the site file.
+To count such a server at its reading up to the deadline was rejected, since a job's own dip under a failed cap would then miss the target.
+
+The fourth cause is in 53000051, which had grown to 141%. To even out the site's ripple, up to four more jobs were sliced in one round, which is 60% of that limit. Each hall then also needed up to 6.6 kW of room for its own ripple.
+
+| tried | share of the limit | verdict |
+| --- | --- | --- |
+| Fill gaps only above half of the second's limit, in place of 0.3. | 104% | Not kept. It still fails, and spends the second's slack with no sweep to show that this is safe. |
+| Fill no gaps. | 118% | Not kept. |
+
+Seed 63000002 reaches 124% with the three rules, and has not been traced.
+
 ## Three causes that random plans found
 
 | plan | before | cause | rule now |
