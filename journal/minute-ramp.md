@@ -241,8 +241,12 @@ The same knowledge was missing in three more places. These runs have 20 simulate
 
 A site that has never had a catch-up logs nothing, and its snapshots have no new field. A restore voids catch-ups, since the backup's may have ended.
 
-One case is left. An amendment that adds 2 kW within 30 s is judged by what it adds, although 17 kW of the old target are still owed. That counted as 210% before, and counts as 183% now.
+A deeper target is not mended. An amendment that adds 2 kW within 30 s is judged by what it adds, although 17 kW of the old target are still owed. That counted as 210% before, and counts as 183% now.
 Admission would have to count the rest of a catch-up against the pace, and refuse it.
+
+The same 36 plans of `--minute-ramps` were run before and after: 61000000 to 61000026, and nine that were picked for an outage late in a glide. The same three fail in both, and are now known issues: 61000020, 61000215 and 61000246.
+So the sweep shows no harm, and no gain either. Fingerprints were compared for 15 of them, and differ only in the four that have a catch-up. Three plans with no limit kept theirs too.
+In 61000215 the catch-up ended 10 s before the deadline, 4.5 kW over the target, and six servers were then paused for 14.6 kW.
 
 ## Results
 
