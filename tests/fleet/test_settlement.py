@@ -65,3 +65,19 @@ def test_nor_for_a_site_that_took_no_share_and_was_out_of_reach_at_the_start():
     fleet.wait(65)
     left_mw = fleet.power_mw(fleet.world.calendar(-2), fleet.world.calendar()).mean()
     assert fleet.ask(api.GetTrace("e")).figures.counted_from_mw == pytest.approx(left_mw, rel=0.02)
+
+
+@pytest.mark.parametrize("cut", [False, True], ids=["with_a_share", "with_none"])
+def test_nor_for_load_that_ended_while_a_sites_own_event_held_it_down(cut):
+    fleet = LiveFleet((1, 1))
+    own = api.EventRequest("own", 10, 22, drop_mw=0.003)
+    assert fleet.ask(api.SubmitEvent(own), site=0).result == "accepted"
+    if cut:
+        fleet.cut(0)
+    fleet.accepted(limit_mw=0.13, notice_s=25, hold_s=5)
+    fleet.heal()
+    for job in fleet.sites[0].genesis.running[:5]:
+        fleet.ask(api.CancelJob(job.id), site=0)
+    fleet.wait(65)
+    left_mw = fleet.power_mw(fleet.world.calendar(-2), fleet.world.calendar()).mean()
+    assert fleet.ask(api.GetTrace("e")).figures.counted_from_mw == pytest.approx(left_mw, rel=0.02)

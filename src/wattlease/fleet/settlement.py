@@ -25,19 +25,20 @@ class LoadsAtStart:
         self.start = start
         self.logged_w: dict[str, float] = {}
         self._polled_w: dict[str, float] = {}
-        """For a site that had no hold then: the first baseline that it has reported since."""
+        """For a site that had no hold then: the first load that it has reported since."""
 
     def poll(self, sites: Sites, now: LeaseTime) -> None:
         if sites.clock.calendar(now) < self.start:
             return
         for name, contact in sites.contacts.items():
             if contact.outlook and contact.facts and contact.in_reach(now):
-                self._polled_w.setdefault(name, contact.facts.baseline_w)
+                self._polled_w.setdefault(name, contact.facts.baseline_w - contact.facts.fallen_w)
 
     def unlogged(self, event: EventRecord, split: Split, sites: Sites) -> StartLoad | None:
         """Their sum, if it is news. It is raised only on the word of every site's log."""
         facts = {name: contact.facts for name, contact in sites.contacts.items()}
-        last_known_w = {name: (facts.get(name) or it).baseline_w for name, it in split.items()}
+        last_known_w = {name: it.baseline_w for name, it in split.items()}
+        last_known_w |= {name: it.baseline_w - it.fallen_w for name, it in facts.items() if it}
         best_w = last_known_w | self._polled_w | self.logged_w
         load_mw = sum(best_w[name] for name in split) / 1e6
         if event.start_load and event.start_load.start == self.start:

@@ -75,15 +75,23 @@ def mean_mw(periods: list[Period]) -> float:
     return float(np.average([period.power_mw for period in periods], weights=seconds))
 
 
+def start_load_w(event: EventRecord) -> float | None:
+    """What its scope would have drawn at its start, with nothing held down. None if unknown."""
+    if (load := event.start_load) is None:
+        return None
+    if load.left_w is not None:
+        return load.left_w
+    return mean_mw(load.periods) * 1e6 if load.periods else None
+
+
 def counted_from_w(event: EventRecord) -> float:
     """Load that had gone before an event began is no part of what it delivered."""
     if event.request.baseline_mw is not None:
         return event.baseline_w
     if event.fallen_w is not None and event.request.drop_mw:
         return event.baseline_w - event.fallen_w
-    if event.start_load is None or not event.start_load.periods:
+    if (load_w := start_load_w(event)) is None:
         return event.baseline_w
-    load_w = mean_mw(event.start_load.periods) * 1e6
     return load_w if load_w < event.baseline_w * (1 - BASELINE_ERROR) else event.baseline_w
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from datetime import datetime
 
-from wattlease.ledger.figures import mean_mw
+from wattlease.ledger.figures import start_load_w
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
 from wattlease.ledger.shares import ShareRecord
@@ -52,8 +52,8 @@ def share_seconds(state: State, request: GetShareSeconds) -> ShareSeconds:
     share = state.fleet.shares.get(request.id)
     holds = sorted(accepted_holds(state, share), key=lambda it: it.start)
     page = _joined_seconds(holds, state.fleet.era.mistimed, request.since_s)
-    loads = (it.start_load for it in holds if it.start.timestamp() >= request.starts_from_s)
-    load_w = next((mean_mw(load.periods) * 1e6 for load in loads if load and load.periods), None)
+    loads_w = (start_load_w(it) for it in holds if it.start.timestamp() >= request.starts_from_s)
+    load_w = next((each_w for each_w in loads_w if each_w is not None), None)
     return ShareSeconds(page.runs, page.next_s, page.complete, load_w)
 
 

@@ -7,12 +7,14 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.decisions import Decisions
 from wattlease.control.load.keeper import LoadKeeper
+from wattlease.control.metering.baselines import Baselines
 from wattlease.control.metering.cadence import SampleCadence
 from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.holds import HallHolds
 from wattlease.control.metering.sampling import Sampler
 from wattlease.control.metering.site_meter import SiteMeterValidator
+from wattlease.control.metering.start_loads import StartLoads
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.metering.trace_recorder import TraceRecorder
 from wattlease.control.power.commitments import Commitments
@@ -71,6 +73,7 @@ class PowerRecorder:
             self.ledger,
             self.allocations,
             self.history,
+            StartLoads(self.ledger, Baselines(self.history, self.loads, self.commitments)),
             self.site_meter,
             self.commitments,
             self.decisions,
@@ -92,6 +95,8 @@ class PowerRecorder:
         closely = self.holds.recovering or self.inventory.site_metered
         if self._cadence.takes(snapshot, closely, bool(history.is_free.any())):
             self._add_sample(snapshot)
+        if whole:
+            self.recorder.start_loads.note(snapshot)
         self._untraced |= whole
         return whole
 
