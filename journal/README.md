@@ -85,6 +85,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths.
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.
 - [shared-pace](shared-pace.md): gentle events in different halls take turns, and one that finds none is refused.
+- [roll-call-first](roll-call-first.md): shedding nothing for a request that lost servers will get refused, and the case that no program can avoid.
 - [ceilings](ceilings.md): what a new leader may assume of silent servers under a minute's limit.
 - [ramp-pace](ramp-pace.md): timing quick caps, early rounds, and why taking turns was slower.
 - [calendar](calendar.md): windows that one stepped clock cannot move.

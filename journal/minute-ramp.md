@@ -142,7 +142,7 @@ Two conflicts remain, and there the target wins. A sweep counts them apart, as `
 | An event is over-delivered. | 21 servers with slow caps gave 216% of a drop. With no limit they give 182%. | Cover comes in whole servers. To shed less would risk the target. |
 | A request is shed for and then refused. | The leader died, and the deadline passed. | An urgent event has to be shed before it is promised. |
 
-Both were looked at again, and neither is mended. In 196 fresh runs they were met once each. `tests/known/test_falls_beyond_the_drop.py` shows that either can be several times the limit.
+Both were looked at again, and neither was mended then. In 196 fresh runs they were met once each. Either could be several times the limit. [A roll call](roll-call-first.md) has since dealt with the second.
 
 | seed | what happened | an option that was not built, and its risk |
 | --- | --- | --- |
@@ -218,6 +218,7 @@ That counted as 142% of the limit in plan 53000014, and as 470% in 51010236.
 
 Plan 51010236 still fails, at 230%. The request's first orders go out before any is unanswered, and land 5 s after it was refused.
 To give no order to a server whose relays have both stopped answering might mend that plan, but not a stall that begins with the request.
+Both were mended later by [a roll call](roll-call-first.md), and so was seed 53100338.
 
 ## A catch-up that was forgotten
 

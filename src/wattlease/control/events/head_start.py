@@ -13,6 +13,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints
 from wattlease.control.events.answers import Events
+from wattlease.control.events.roll_call import needs_roll_call
 from wattlease.control.limits import quick_s
 from wattlease.control.plan.launches import half_launched
 from wattlease.control.power.admission import OFFER_SLACK
@@ -112,6 +113,8 @@ class HeadStart:
     def _is_plain_and_urgent(self, request: EventRequest, now: LeaseTime) -> bool:
         site, events = self.events.inventory.site, self.events
         if request.hall or request.baseline_mw or request.programme:
+            return False
+        if needs_roll_call(site, request):
             return False
         late_s = now - events.clock.lease_time(request.start) if request.start else 0.0
         urgent = _ANY_DROP.deadline_s <= request.deadline_s < quick_s(site.timing, site.ratings)

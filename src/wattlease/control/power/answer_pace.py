@@ -35,10 +35,15 @@ class SlowAnswers:
             self.at, self.per_s = now, answered / (now - asked_at)
 
 
-def beyond_reach(view: SiteSnapshot, scope: int, left_s: float, answers_per_s: float) -> Mask:
-    """The servers of a scope whose answers there is no time for. Usually there are none."""
+def beyond_reach(
+    view: SiteSnapshot, scope: int, left_s: float, answers_per_s: float, called: int = 0
+) -> Mask:
+    """The servers of a scope whose answers there is no time for. Usually there are none.
+
+    `called` is the number of servers that must first answer a roll call.
+    """
     units, draws, inventory = view.units, view.draws, view.inventory
-    answers = answers_per_s * max(left_s - LEADER_S, LEADER_S) / SLOWEST_FACTOR
+    answers = answers_per_s * max(left_s - LEADER_S, LEADER_S) / SLOWEST_FACTOR - called
     if answers >= inventory.count:
         return np.zeros(inventory.count, bool)
     inside = inventory.within(scope)

@@ -123,6 +123,7 @@ class Glides:
         slowest_w = pace_w / (1 + view.inventory.halls + len(commitments.on_racks()))
         horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
         near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
+        near = [x for x in near if not commitments.is_withheld(x)]
         ahead, lowest_w = [], dict[int, float]()
         for limit in sorted(with_pursuits(near + commitments.moving.limits), key=lambda x: x.due):
             if limit.due <= now or limit.target_w >= lowest_w.get(limit.scope, float("inf")):

@@ -111,6 +111,12 @@ class ServerTable:
         self.table_number += 1
         self.owed_since[unasked], self.changed[unasked] = now, True
 
+    def repeat_orders(self, servers: Ints, now: LeaseTime) -> None:
+        """Ask these to answer the orders that they have. A raise that is on its way stands."""
+        self.table_number += 1
+        self.sequence[servers], self.changed[servers] = self.table_number, True
+        self.owed_since[servers] = np.minimum(self.owed_since[servers], now)
+
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
         self.owed_since[owing[self.acknowledged(owing)]] = NEVER
