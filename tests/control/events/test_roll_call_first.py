@@ -42,6 +42,14 @@ def test_no_order_waits_in_stalled_relays_or_follows_them_too_late(deadline_s, s
     assert_refused_with_no_fall(live, live.event("e", deadline_s, drop_mw=0.06))
 
 
+def test_relays_that_are_too_slow_for_a_second_trip_get_no_orders():
+    live = gentle_site()
+    stall_relays(live, 0.52)
+    on_first_pause(live, lambda: stall_relays(live, 0.52))
+    answer = live.event("e", 1, drop_mw=0.06)
+    assert answer.result == "refused" and live.leader.server_table.run.all()
+
+
 def test_a_large_site_takes_no_head_start():
     live = gentle_site()
     live.leader.is_large = True

@@ -5,7 +5,8 @@ The manual names each kind. A sweep counts them as misses, and no drill is allow
 - An event is over-delivered, since its target comes first, and is steep at the level where it is
   held. Cover comes in whole servers, and on a site of a few dozen the limit may be three of those.
   Only `COVER_JOBS` are excused, or a leader that shed far too much would excuse itself.
-- Past the fault budget, a request is shed for at once, and then has to be refused.
+- Past the fault budget, a fault begins while a request waits for its answer, and gets it refused.
+  One that began before the request excuses nothing, since the leader calls the roll first.
 """
 
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks import minute_ramp
 from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding
 from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
-from wattlease_lab.record import DrillRecord, MeterTrace
+from wattlease_lab.record import DrillRecord, FaultLine, MeterTrace
 from wattlease_lab.scenario.schema import Scenario
 
 COVER_JOBS = 3
@@ -35,7 +36,7 @@ def set_apart(
     wild, cover_mw = plan.standard == "wild", COVER_JOBS * _largest_job_mw(plan.scenario)
     for event in events:
         asked = ramp.amended.get(event.sent.id, [])
-        if wild and not event.accepted and not event.answer.feasible_mw:
+        if wild and _was_overtaken(event, record):
             asked = [minute_ramp.asked_fall(event)]
         steep = [
             x
@@ -46,6 +47,12 @@ def set_apart(
     if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
         return findings
     return [Finding("steep request", x.message) if x.rule == "minute ramp" else x for x in findings]
+
+
+def _was_overtaken(event: Exchange, record: DrillRecord) -> bool:
+    begun = (x for x in record.history if isinstance(x, FaultLine) and x.phase == "begin")
+    struck = any(event.sent.t_s <= x.t_s <= event.answer.t_s for x in begun)
+    return struck and not event.accepted and not event.answer.feasible_mw
 
 
 def _largest_job_mw(scenario: Scenario) -> float:
