@@ -1,4 +1,4 @@
-"""Under `ramp_mw_per_min`, nothing is shed for an urgent request until its servers have answered."""
+"""Under `ramp_mw_per_min`, nothing is shed for an urgent request until its servers answer."""
 
 import pytest
 
@@ -111,6 +111,6 @@ def test_servers_that_are_lost_as_their_orders_leave_cost_a_fall_but_no_false_pr
     assert live.event("e", 1, drop_mw=0.07).result == "refused"
     live.cluster.network.cut.clear()
     live.wait(15)
-    assert LIMIT_MW < largest_change_mw(live)
+    assert largest_change_mw(live) > LIMIT_MW
     live.wait(420)
     assert live.power_mw() == pytest.approx(FULL_MW, rel=0.01)
