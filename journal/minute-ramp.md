@@ -218,7 +218,7 @@ That counted as 142% of the limit in plan 53000014, and as 470% in 51010236.
 
 Plan 51010236 still fails, at 230%. The request's first orders go out before any is unanswered, and land 5 s after it was refused.
 To give no order to a server whose relays have both stopped answering might mend that plan, but not a stall that begins with the request.
-Both were mended later by [a roll call](roll-call-first.md), and so was seed 53100338.
+Both were mended later by [a roll call](roll-call-first.md).
 
 ## A catch-up that was forgotten
 
