@@ -97,3 +97,5 @@ The next thing to try is to give the missing seconds a range, as a silent server
 Those two seeds and this one were the three failures in 553 runs of `90acbde7`, from seed 65000000. The sweep before, of `ae88494a`, had four in 1,000.
 
 In seed 65000546 a site's calendar was 57 ms behind. A leader of the fleet that had just been elected had one poll of that site, and took it to be 48 to 54 ms ahead. So it did not bring the hold forward, and the check on shares stopped the run. Its first hold at another site shows the same error of about 0.11 s, and its second there shows none. The likely cause is therefore that the leader's own reading of the calendar moved by that much after its first polls, and that it kept their results. That has not been confirmed, and the bug is open.
+
+Messages between the controllers had just been up to 2 s late, which pulls their median calendar back. The mend to try is to keep each poll's times by the lease clock, and to turn them into a difference of calendars only when that is used.
