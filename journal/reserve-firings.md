@@ -80,6 +80,30 @@ The time of the last low frequency was only in their memories.
 Every leader already kept that end 2.5 s or more past what it knew to be owed. The doubt never moves the end, so failovers do not add up.
 A low frequency that no leader ever heard of is still lost if every relay restarts before there is one.
 
+## A firing while every controller restarts
+
+**Problem.** On real daemons at a steady 114 kW, all controllers were killed and the frequency dipped 0.3 s later. A 20 kW reserve was logged as owing 62 kW after 3 s down, and 50 kW after 14 s.
+The baseline's seconds had been rebuilt from tallies, and a firing counts from their lower bound. Printing them showed two causes, and reading showed a third.
+
+| cause | its part | change |
+| --- | --- | --- |
+| The margin for slices counted every job that could be sliced, though all were running | 27 kW | Count only as many servers as the tallies say were paused, taking those that vary most |
+| Only one relay's tallies gave the lower bound. Across a gap in them it was 0, while the other relay kept the upper bound finite, so the second counted as read | 12 kW, in one run | Take the most that either relay proves |
+| `too_little_load` compared the floor with a target that had the doubt in it | the finding only | Compare it with what was sold |
+
+The same two firings then owed 24.7 and 23.2 kW, in one run each. In the simulator, 40 kW went from 64 and 71 kW to 43.5 kW; with no outage it is 41.0 kW. The rest is `FRESH_ERROR`.
+
+| option | against |
+| --- | --- |
+| Bound the doubt by a share of the reserve | True doubt would then be a missed firing. Reasoned, not built |
+| Use the baseline that relays were armed with | It is as old as the outage, in which servers cap themselves. Reasoned, not built |
+| Use the closer bound everywhere | An agent reports no stop for a slice or two after a restart, so it could prove a false miss. Reasoned, not built |
+| Use it only outside logged events' windows | Built first, and the real runs above had it. It leaves the whole margin to a firing beside any event, and forgets standing limits |
+| **Use it everywhere, but never above a limit in force** | While power is over a limit, the doubt is larger than it need be |
+
+**Left open.** Beside an event that slices many jobs, 8 kW still owes 24.5 kW, against 8.8 kW with no outage. A relay hears a server at the same point in its slices for many seconds, so that doubt does not average out.
+The report should count delivery against what was sold, which would change every firing's figures. And at 99% of the offer `too_little_load` still appears: the floor was once 50.4 kW during the firing, and otherwise 47.9 kW. I did not trace why.
+
 ## Still open
 
 | seeds | what happened |

@@ -6,13 +6,25 @@ import pytest
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.bounds.readings import ReadTerms
-from wattlease.control.bounds.tallied import proved_w
+from wattlease.control.bounds.tallied import Told, proved_by_any_w, proved_w
 
 
 def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():
     at, fresh_w = np.array([0.0, 0.5, 7.0, 7.5]), np.array([100.0, 90.0, 20.0, 20.0])
     least_w = proved_w(np.array([0.25, 1.0, 7.25]), at, fresh_w)
     assert least_w == pytest.approx([87.3, 0, 19.4])
+
+
+def told(at, paused):
+    power_w = np.full(len(at), 100.0)
+    return Told(np.array(at), power_w, power_w, power_w, 0 * power_w, np.array(paused))
+
+
+def test_one_relay_proves_what_the_other_missed_but_nothing_beyond_its_own_tallies():
+    series = [told([0, 1.1, 5], [0, 0, 0]), told([0.3, 0.8, 1.3], [0, 0, 2])]
+    least_w, variance = proved_by_any_w(np.array([0.1, 0.5, 1, 3]), series, np.array([1.0, 9, 4]))
+    assert least_w == pytest.approx([0, 97, 97, 0])
+    assert variance.tolist() == [0, 0, 13, 0]
 
 
 @pytest.mark.parametrize(("reachable", "least_w"), [(True, GPU.idle_w), (False, GPU.off_w)])

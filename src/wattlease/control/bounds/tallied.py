@@ -40,6 +40,22 @@ def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
     return least_w
 
 
+def proved_by_any_w(times: Floats, series: list[Told], variance: Floats) -> tuple[Floats, Floats]:
+    """The most that either relay proves of a part's power, and the variance that slices add to it.
+
+    `variance` has each of its servers', if sliced. A tally says only how many were paused,
+    so they count as those that vary most. A server that runs has no slices.
+    """
+    worst = np.append(0.0, np.sort(variance)[::-1].cumsum())
+    least_w, paused = np.zeros((2, len(times)))
+    for told in series:
+        before, after, _ = _neighbours(times, told.at)
+        within = (told.at[0] <= times) & (times <= told.at[-1])
+        least_w = np.maximum(least_w, proved_w(times, told.at, told.fresh_w) * within)
+        paused = np.maximum(paused, told.paused_servers[[before, after]].max(axis=0) * within)
+    return least_w, worst[paused.astype(int).clip(0, len(variance))]
+
+
 def bounded_w(times: Floats, series: list[Told]) -> Floats:
     """Agents report to their two relays in turn, so each relay's sum is one of the same power."""
     bounds_w = np.full((len(series), len(times)), NEVER)
@@ -53,10 +69,15 @@ def bounded_w(times: Floats, series: list[Told]) -> Floats:
     return mean_w
 
 
+def slice_variance(inventory: Inventory, duty: Floats) -> Floats:
+    """By server: that of one reading about its mean, while it is sliced."""
+    height_w = inventory.safe_cap_w - inventory.idle_w
+    return height_w * height_w * duty * (1 - duty)
+
+
 def slice_margins_w(inventory: Inventory, duty: Floats) -> tuple[Floats, Floats]:
     """By scope: how far sliced servers' instants can put the truth under a tally, and over it."""
-    height_w = inventory.safe_cap_w - inventory.idle_w
-    deviation_w = np.sqrt(inventory.by_scope(height_w * height_w * duty * (1 - duty)))
+    deviation_w = np.sqrt(inventory.by_scope(slice_variance(inventory, duty)))
     return SIGMAS * deviation_w, SLICE_SIGMAS * deviation_w
 
 

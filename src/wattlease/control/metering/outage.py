@@ -7,7 +7,15 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask
-from wattlease.control.bounds.tallied import Told, bounded_w, proved_w, slice_margins_w
+from wattlease.control.bounds.allowances import SIGMAS
+from wattlease.control.bounds.tallied import (
+    Told,
+    bounded_w,
+    proved_by_any_w,
+    proved_w,
+    slice_margins_w,
+    slice_variance,
+)
 from wattlease.control.limits import BASELINE_S, lead_s
 from wattlease.control.metering.history import History, Second
 from wattlease.control.scopes import WHOLE_SITE
@@ -64,7 +72,8 @@ class OutageBackfill:
         first_at = max(last_at + STEP_S, *(told.at[0] for told in longest))
         times = np.arange(first_at, min(told.at[-1] for told in longest), STEP_S)
         power_w, fresh_w, low_w, high_w = np.zeros((4, len(times), inventory.halls + 1))
-        snapshot = observe(now)
+        best_w, variance = np.zeros((2, *low_w.shape))
+        snapshot, if_sliced = observe(now), slice_variance(inventory, self.allocations.duties())
         for (group, hall), told, both in zip(parts, longest, series, strict=True):
             its = (inventory.first_relay == group) & (inventory.hall == hall)
             read_w, unread_w = self._split_w(times, told, its & self.allocations.confirmed_off)
@@ -73,10 +82,16 @@ class OutageBackfill:
             power_w[:, [hall, -1]] += (read_w + unread_w)[:, None]
             low_w[:, [hall, -1]] += proved_w(times, told.at, told.fresh_w)[:, None]
             high_w[:, [hall, -1]] += bounded_w(times, both)[:, None]
+            its_w, its_variance = proved_by_any_w(times, both, if_sliced[its])
+            best_w[:, [hall, -1]] += its_w[:, None]
+            variance[:, [hall, -1]] += its_variance[:, None]
         most_w = np.minimum(high_w, inventory.by_scope(inventory.peak_w))
         doubts_w = np.stack([power_w - fresh_w, np.maximum(most_w - power_w, 0)], axis=1)
         power_w[:, -1] += overhead_w
-        bounds_w = self._widened(times, low_w, high_w)
+        wide_low_w, wide_high_w = self._widened(times, low_w, high_w)
+        # A firing's target counts from the lower bound, so all that it lacks is shed as well.
+        closer_w: Floats = np.minimum(best_w - SIGMAS * np.sqrt(variance), self._owed_w(times))
+        bounds_w = np.maximum(wide_low_w, closer_w), wide_high_w
         held_from = self._held_from()
         for at, *at_w in zip(times.tolist(), power_w, *bounds_w, doubts_w, strict=True):
             history.held |= at >= held_from
@@ -93,6 +108,25 @@ class OutageBackfill:
         if inventory.site_metered:
             high_w[:, WHOLE_SITE] = NEVER
         return np.maximum(low_w - under_w, 0), high_w
+
+    def _owed_w(self, times: Floats) -> Floats:
+        """By time and scope: the lowest limit that a verdict may be on, or infinity.
+
+        A bound that counts paused servers goes no higher, and so proves no excess: an agent
+        reports no stop for a slice or two after it restarts, or after its slices move.
+        """
+        inventory, lease_time = self.inventory, self.clock.lease_time
+        owed_w = np.full((len(times), inventory.halls + 1), NEVER)
+        for event in self.ledger.open_events.values():
+            if event.request.rack is None:
+                its_w = owed_w[:, inventory.scope(event.request.hall)]
+                for since, until, limit_w in event.spans():
+                    inside = (lease_time(since) - BLUR_S < times) & (times < lease_time(until))
+                    its_w[inside] = np.minimum(its_w[inside], limit_w)
+        for record in self.ledger.standing.open.values():
+            its_w = owed_w[:, inventory.scope(record.request.hall)]
+            np.minimum(its_w, min((x.limit_w for x in record.steps), default=NEVER), out=its_w)
+        return owed_w
 
     def _split_w(self, times: Floats, told: Told, off: Mask) -> tuple[Floats, Floats]:
         """What is known to have been drawn, and what is guessed of servers that were not heard.
