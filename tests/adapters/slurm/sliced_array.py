@@ -25,6 +25,8 @@ def test_each_task_is_sliced_and_gives_the_right_result(yard, tmp_path):
     for task in "12":
         said = slurm.output(f"{array}_{task}")
         assert said.count("SIGCONT") <= 1
+        # The last resume wakes srun too, and its notice races with the task's result.
+        said = said.replace("srun: got SIGCONT\n", "")
         digest, (links, result) = task.encode(), said.split()[-2:]
         for _ in range(int(links)):
             digest = link(digest)
