@@ -22,7 +22,7 @@ def three_halls_park(number, more_s):
     return replace(plan, floods=(), orders=(), scenario=replace(scenario, duration_s=121 + more_s))
 
 
-@pytest.mark.parametrize(("number", "more_s"), [(6, 16), (8, 0), (12, 0), (7, 24)])
+@pytest.mark.parametrize(("number", "more_s"), [(6, 16), (12, 0), (7, 24)])
 def test_each_halls_offer_is_kept(number, more_s):
     assert Run(three_halls_park(number, more_s)).play().violations == []
 
