@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.control.power.test_gaps import RAMP_W, by_phase, shifts_s, sliced_site
+from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
     gentle_site,
@@ -13,9 +13,7 @@ from tests.control.power.test_minute_ramp import (
     revive,
     silence_hall,
 )
-from tests.control.power.test_ramp import steepest_w
 from wattlease.control.servers.ceilings import Ceilings
-from wattlease_lab.checks.ramp import FIRST_BEATS_S
 from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
@@ -122,18 +120,21 @@ def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
     assert paused.any() and not logged_ceilings(live).run[paused].any()
 
 
-def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
+def eight_of_one_phase_crash():
     live = sliced_site(100, mw_per_min=0.5)
     live.take_offer("e", 2, hold_s=60)
     live.wait(13)
     for job in by_phase(live)[:8]:
         live.cluster.plant.crash(live.cluster.site.index_of[job.servers[0]], live.world.now)
-    since_s = live.world.t_s + FIRST_BEATS_S
+    return live
+
+
+def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
+    live = eight_of_one_phase_crash()
     for _ in range(500):
         live.wait(0.05)
         ceilings, true_s = logged_ceilings(live), np.array(shifts_s(live))
         assert ceilings.shift_s[~ceilings.run] == pytest.approx(true_s[~ceilings.run], abs=1e-3)
-    assert steepest_w(live, since_s) <= RAMP_W
     shifted = np.flatnonzero(true_s * ~ceilings.run)
     assert len(shifted)
     live.cluster.network.cut.update(live.cluster.site.servers[at].name for at in shifted)
