@@ -104,4 +104,8 @@ The plan is now an expected failure in `tests/known`. It was stored for [the all
 When 8 of 100 sliced servers of one phase crash on a site with `ramp_mw_per_min`, power rises by 14,237 W in a second after the first 4.4 s. The limit is 12,500 W, and it held at d9e73ff4.
 The same scenario and assertion are now an expected failure, and the checks of the logged shifts stay in `test_ceilings.py`.
 
-The cause is untraced.
+The gap is filled too late. The crashed servers count as silent, and so as perhaps slicing, until 3.1 to 3.7 s after the crash. Most shifts then wait for the log to lift their ceilings.
+So one is ordered at 3.1 s, one at 3.3 s and three at 3.7 s. The rise comes between 6.0 and 6.5 s, while those three may still run in both their slices.
+The leader expects a ripple of 9.1 kW once they have moved, and finds no further shift until 7.0 s.
+
+No mend was tried, so it is not known whether shifts that need not wait for the log would be early enough.
