@@ -17,6 +17,7 @@ from wattlease.job.stuck_saves import STUCK_VARIABLE
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, Rehearsal, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
+from wattlease.runner.dump_copier import DumpCopier, UnfitCopyError
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.kept_files import KeptFiles
 from wattlease.runner.own_dumps import DumpWatch
@@ -54,6 +55,7 @@ class ExitMode:
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
         self._read = Check(rule.check, environment, self._clock).read
+        self._copier = DumpCopier(self._files, self._read, self._member, rule.independent)
         self._program = ProcessTree((), environment, self._clock)
         self._floor = NONE
         """The progress of the newest checkpoint that this rank was given, or has handed over."""
@@ -338,26 +340,16 @@ class ExitMode:
             self._member.attend(proposal, partial(self._copy, stopped_at), progress_s)
 
     def _copy(self, stopped_at: CheckResult | None, folder: Path) -> None:
-        member, error, reading = self._member, None, CheckResult()
+        member = self._member
         proven = self._fruitful or self._rehearsal == "passed"
         if member.agree().hold and not (stopped_at and proven and self._rehearsal != "failed"):
             raise SaveRefusedError("no order to save has brought new progress, so it cannot move")
         try:
-            self._files.copy(folder, running=stopped_at is None)
-            reading = self._read(folder)
-        except Exception as raised:
-            error = raised
-        if member.on_any_rank(error is not None):
-            raise error or SaveRefusedError
-        cause = objection(reading, self._floor, self._rule.independent, member)
-        if stopped_at and reading != stopped_at:
-            cause = f"its check {stopped_at}, but on a copy of the kept files it {reading}"
-        if member.on_any_rank(bool(cause)):
+            reading = self._copier.copy(folder, self._floor, stopped_at)
+        except UnfitCopyError:
             if stopped_at and self._rehearsal == "due":
                 self._note("failed")
-            raise SaveRefusedError(cause)
-        if not member.on_any_rank(reading.is_number):
-            raise SaveRefusedError("its check finds no saved progress yet")
+            raise
         if self._fruitful >= PROVING_ORDERS and self._rehearsal == "due":
             self._note("passed")
         self._floor = reading.progress
