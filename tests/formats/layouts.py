@@ -1,4 +1,4 @@
-"""Describes every type that a cluster stores or sends. It runs on any release from 0.2.0 on.
+"""Describes every type that a cluster stores or sends. It runs on any release from 0.5.0 on.
 
 RELEASE/.venv/bin/python -m tests.formats.layouts > src/wattlease/model/format_N.json
 """
@@ -7,15 +7,38 @@ import json
 
 from msgspec import NODEFAULT, inspect
 
+from wattlease.control.servers import ceilings
 from wattlease.control.wire import ToController
+from wattlease.daemons.member import FROM_MEMBERS
+from wattlease.fleet.entries import FleetRecord
+from wattlease.fleet.state import FleetState
+from wattlease.ledger import seconds
 from wattlease.ledger.entries import Record
 from wattlease.ledger.records import State
 from wattlease.model.copies import ToStore
-from wattlease.model.leases import Grant, Lease, Report
+from wattlease.model.leases import GRACE_FIELDS, ORDER_FIELDS, READING_FIELDS, Grant, Lease, Report
+from wattlease.model.members import Members
 from wattlease.model.packing import _Packed
+from wattlease.model.roster import Assignment
+from wattlease.model.triggers import ToRelay
 from wattlease.shards.wire import Message
 
-ROOTS = (State, Record, _Packed, ToController, Grant, ToStore, Lease, Report, Message)
+STORED = (State, Record, _Packed, FleetState, FleetRecord)
+SENT = (ToController, FROM_MEMBERS, Grant, ToRelay, ToStore, Members, Lease, Report, Message)
+ROOTS = (*STORED, *SENT)
+ROWS = {
+    "readings": READING_FIELDS,
+    "orders": ORDER_FIELDS,
+    "graces": GRACE_FIELDS,
+    "seconds": seconds.ROW.descr,
+    "ceilings": [each.str for each in (*ceilings._TYPES, ceilings._SERVER, ceilings._SHIFT)],
+}
+"""Tables that travel as bytes inside those types."""
+
+
+def checksums(site):
+    """Daemons compare these, and no codec has a part in them."""
+    return {"site": site.digest.hex(), "assignment": Assignment.of(site, 0).checksum}
 
 
 def parts(kind):

@@ -1,9 +1,9 @@
-"""Made the folder `0.4.0`. It runs only on that release, which is commit 04854c5.
+"""Made the folder `0.5.0`. It runs only on that release, which is commit 7eb23891.
 
-    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.4.0
+    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.5.0
 
 The JSON files in `expected` are that release's own reading of the log, the site file and its types.
-This file as that commit has it made `0.3.0`, and so on back to `0.1.0`.
+This file as that commit has it made `0.4.0`, and so on back to `0.1.0`.
 """
 
 import json
@@ -24,24 +24,44 @@ from tests.formats.plain import plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.control.copies.papers import JobPaper
-from wattlease.ledger import access
+from wattlease.fleet import entries as f
+from wattlease.fleet.ledger import FleetLedger
+from wattlease.fleet.state import FleetState, ShareHold, Stake
 from wattlease.ledger import entries as e
-from wattlease.ledger.records import FORMAT, EventRecord, Point, StartLoad, State, Step
+from wattlease.ledger import eras, loads, memory, shares, standing, teams
+from wattlease.ledger.chronicle import Hour
+from wattlease.ledger.limit_rows import LimitRow
+from wattlease.ledger.records import (
+    FORMAT,
+    EventRecord,
+    MaintenanceRecord,
+    Point,
+    StartLoad,
+    State,
+    Step,
+)
+from wattlease.ledger.reserves import FiringRecord, ReserveRecord
+from wattlease.ledger.schedules import ScheduleAnswer
 from wattlease.ledger.state import Ledger, encode
-from wattlease.ledger.stops import StopSample, stop_kind
+from wattlease.ledger.stops import CapSpeed, StopSample, stop_kind
 from wattlease.model import packing
 from wattlease.model.access import Identity
-from wattlease.model.api import EventRequest, Problem
+from wattlease.model.api import BoundFleet, EventRequest, JoinSite, Problem, SetTeam, TieSite
 from wattlease.model.calls import Call
 from wattlease.model.copies import Fence, Relocation
 from wattlease.model.failures import Blame, Failure
-from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey
-from wattlease.model.leases import ORDER_FIELDS, READING_FIELDS
+from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey, Tenants
 from wattlease.model.papers import LastHeard
+from wattlease.model.reserves import ReserveRequest
+from wattlease.model.schedule_views import IntervalAnswer
+from wattlease.model.schedules import ScheduleInterval
+from wattlease.model.shares import SiteFacts
+from wattlease.model.standing import StandingLimitRequest
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import Start
 from wattlease.model.views import Departures, Period
 from wattlease.persistence import backups, genesis, logdisk
+from wattlease.replication import access
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
 from wattlease.security.keys import ClusterKey, roles
@@ -122,6 +142,12 @@ class History:
         self._add_amended(name)
         self._add_disputed(name)
         self._add_events(name)
+        self._add_reserves(name)
+        self._add_standing_limits(name)
+        self._add_schedules(name)
+        self._add_teams(name)
+        self._add_tie(name)
+        self._add_leaders_notes(name)
         for sleep in ("stopping", "off", "waking"):
             self.log(e.SleepChanged([next(self._servers)], sleep))
         for service in ("drained", "dead"):
@@ -145,10 +171,9 @@ class History:
         self.log(access.NodeEnrolled(hashed(name), "n28", hashed("claim")), "n28")
 
     def _add_amended(self, name):
-        """A booked drop whose load falls, and that is then made deeper."""
+        """A booked drop that is made deeper."""
         name = self._answer(f"{name}-amended", start=self.at + timedelta(hours=1, seconds=5))
         event = self.ledger.state.events[name]
-        self.log(e.EventRebased(name, 500.0))
         self.log(e.AmendmentRefused(name, "first"), "grid")
         deeper, steps = replace(event.request, drop_mw=0.011), [Step(event.due, 19_500.0)]
         self.log(e.EventAmended(name, 1, deeper, event.start, 19_000.0, steps), "grid")
@@ -196,6 +221,85 @@ class History:
         refusal = EventRecord(request, self.at, 30_000.0, "grid", None, 12_000.0, "the lowest caps")
         self.log(e.EventAnswered(refusal), "grid")
         self._trace(self._answer(f"{name}-open"), range(15), 19_000.0, closed=False)
+
+    def _add_reserves(self, name):
+        """One that has fired and is armed again, and one that was cancelled."""
+        period = self.at, self.at.replace(year=2097)
+        for each in (f"{name}-armed", f"{name}-withdrawn"):
+            request = ReserveRequest(each, 0.004, *period, 1.0, 20.0, trigger_hz=49.7)
+            number = len(self.ledger.state.reserves) + 1
+            self.log(e.ReserveAnswered(ReserveRecord(request, "grid", number, [period])), "grid")
+        self.log(e.ReserveCancelled(f"{name}-withdrawn"), "grid")
+        reserve = self.ledger.state.reserves[f"{name}-armed"]
+        request = EventRequest(f"{name}-firing", 1, 20, drop_mw=0.004)
+        event = EventRecord(request, self.at, 30_000.0, "grid", 26_000.0)
+        event.reserve = reserve.request.id
+        firing = FiringRecord(reserve.armed_firing, request.id, True, [(self.at, 1.0)], ["call"])
+        self.log(e.ReserveFired(event.reserve, firing, event))
+        self.at += timedelta(seconds=20)
+        self.log(e.FiringReleased(event.reserve, firing))
+        self._trace(request.id, range(22), 25_000.0)
+        self.log(e.ReachMeasured(0.05))
+
+    def _add_standing_limits(self, name):
+        now_s = int(self.at.timestamp())
+        for each in (f"{name}-standing", f"{name}-ended"):
+            record = standing.StandingRecord(StandingLimitRequest(each, 0.02, 10), "grid", self.at)
+            self.log(standing.StandingAnswered(each, record), "grid")
+            self.log(standing.AdapterNamed(each, "dnp3"), "grid")
+            limit = standing.TakenLimit(1, 25_000.0, now_s, now_s + 10, now_s + 10)
+            self.log(standing.LimitTaken(each, limit, 30_000.0), "grid")
+            rows, watch = [LimitRow(now_s, now_s + 20, 20, 5e5)], standing.Watch(now_s + 20, 1, 2)
+            self.log(standing.StandingWatched(each, now_s + 20, 3e4, rows, watch, [], False))
+        self.at += timedelta(seconds=20)
+        self.log(standing.StandingCancelled(f"{name}-ended"), "grid")
+
+    def _add_schedules(self, name):
+        start = self.at.replace(year=2096)
+        asked = ScheduleInterval(start, start + timedelta(hours=1), limit_mw=0.02)
+        for each in (f"{name}-schedule", f"{name}-dropped"):
+            intervals = [IntervalAnswer(asked, "feasible")]
+            request = EventRequest(f"{each}.1", 10, 3600, limit_mw=0.02, start=start)
+            event = EventRecord(request, start, 30_000.0, "grid", 20_000.0, schedule=each)
+            answer = ScheduleAnswer(each, 1, None, None, "grid", intervals)
+            self.log(e.ScheduleAnswered(answer, [event]), "grid")
+        self.log(e.ScheduleCancelled(f"{name}-dropped"), "grid")
+
+    def _add_teams(self, name):
+        """A team whose job shares its server, and has lost time."""
+        self.log(teams.TeamSet(SetTeam(name, weight=2.0, members=("ada",))), "operator")
+        spec = JobSpec("solver", external=f"slurm:{name}-shared", tenants=Tenants(("1",)))
+        self.log(e.JobSubmitted(f"{name}-shared", spec, team=name), "operator")
+        job = self.ledger.job_named[f"{name}-shared"]
+        self.log(e.JobPlaced(job.number, 0, (next(self._servers),), (77,), secret="test only"))
+        amended = replace(spec, tenants=Tenants(("1", "2"), revision=1))
+        self.log(e.JobAmended(job.number, amended, name), "operator")
+        self.log(teams.TimeLost({job.number: 3.0}))
+
+    def _add_tie(self, name):
+        version = (1, 1, len(self.ledger.state.events))
+        self.log(shares.FleetTied(TieSite("north", "tromso", version, 0)), "fleet")
+        self.log(shares.FleetBounded(BoundFleet(0.01, 3600)), "operator")
+        self.log(shares.ShareSet(name, version, [f"{name}-booked"], self.at.replace(year=2099)))
+        self.log(eras.EraBegun(name, False))
+        self.log(eras.EraChecked(name))
+
+    def _add_leaders_notes(self, name):
+        now_s = self.at.timestamp()
+        spans = [loads.FreeSpan(now_s, 10.0, 30_000.0, 15_000.0)]
+        rows = loads.LoadRows({"a": {1: 1100}}, {"a": 40})
+        self.log(e.LoadsNoted(loads.LoggedHolds({"a": spans}, spans), rows))
+        self.log(e.HourNoted(Hour(int(now_s // 3600), 600, 18_000_000, 29_000, 31_000)))
+        self.log(e.CapsTimed({"cpu": CapSpeed(1.0, 2.0)}))
+        self.log(e.ActedFor(f"{name}-booked", memory.Preparations([3], [("a", "cpu")])))
+        self.log(e.OfferQuoted("a", 500.0))
+        self.log(e.ShutdownsFailed({"n49": memory.FailedShutdown(77, "refused")}))
+        self.log(e.StraysStepped(250.0))
+        self.log(e.SwingsSeen({1: memory.SeenSwing(900, 400)}))
+        self.log(e.CatchUpsSet([memory.LoggedCatchUp((name, 1, 0), True, 2e4, 2.5e4, now_s)]))
+        until = self.at + timedelta(hours=1)
+        self.log(e.MaintenanceSet(MaintenanceRecord(until, "operator")), "operator")
+        self.log(e.MaintenanceOver(self.ledger.state.maintenance))
 
     def _answer(self, name, **terms):
         self.at += timedelta(hours=1)
@@ -278,13 +382,33 @@ def make_log(out, site):
     genesis.create_logs(site, CLUSTER, {"c0": folder}, encode(history.ledger.state))
     history.records.clear()
     history.add_round("late")
-    standing = raft.HardState(term=2, voted_for="c0", boots={"c0": 1 << 32})
+    promised = raft.HardState(term=2, voted_for="c0", boots={"c0": 1 << 32})
     with closing(logdisk.LogDisk(folder)) as disk:
         for index, data in enumerate([b"", *history.records], start=2):
             entry = raft.Entry(index, 2, data)
-            disk.write([raft.Write(index, standing, index - 1, None, index, [entry])])
+            disk.write([raft.Write(index, promised, index - 1, None, index, [entry])])
     backups.save(backups.take(folder, history.at), out / "backup")
     expect(out, "ledger", history.ledger.state)
+
+
+def make_fleet(out):
+    """A fleet's snapshot, and then the entries after it. Its file is the same as a site's."""
+    ledger, stored, due_s = FleetLedger(FleetState(history=1)), [], NOON.timestamp() + 10
+    for name in ("early", "late"):
+        stored = [encode(ledger.state)]
+        request = EventRequest(name, 10, 20, limit_mw=0.02, start=NOON)
+        terms = e.EventAnswered(EventRecord(request, NOON, 30_000.0, "grid", 20_000.0))
+        stake = Stake(30_000.0, 75_000.0, (ShareHold(request, due_s, due_s + 20, 0.0),), due_s)
+        for change in (
+            f.SiteJoined(JoinSite(name, ("127.0.0.1:7443",), "an authority", "wl_test-only")),
+            f.SiteTied(name),
+            f.SitesHeard({name: SiteFacts(30_000.0, 0.0, 75_000.0, 0)}),
+            f.SplitAgreed(name, {name: stake}, terms),
+        ):
+            stored.append(encode(f.FleetRecord(FORMAT, NOON, "operator", change)))
+            ledger.apply(msgpack.decode(stored[-1], type=f.FleetRecord))
+    (out / "fleet").write_bytes(msgpack.encode(stored))
+    expect(out, "fleet", ledger.state)
 
 
 def make_store(out):
@@ -300,7 +424,10 @@ def make_store(out):
 
 
 def make_agent(out):
-    """The folder of a rank that is running, without the ids of this boot and its processes."""
+    """The folder of a rank that is running, without the ids of this boot and its processes.
+
+    Its links are absolute, so they are only listed.
+    """
     spec = JobSpec("solver", ("/bin/sh", "-c", "echo step 1; exec sleep 60"), pause="freeze")
     with tempfile.TemporaryDirectory() as folder:
         runner = ProcessRunner(folder, "n00", JobSettings(cgroups=False))
@@ -308,12 +435,18 @@ def make_agent(out):
         runner.save(8, hold=False)
         while not runner.log(3):
             time.sleep(0.05)
-        shutil.copytree(folder, out / "agent", ignore=shutil.ignore_patterns("launched*"))
+        shutil.copytree(folder, out / "agent", symlinks=True)
         while runner.scan():
             runner.stop("done")
-    record = out / "agent" / "active" / "5"
-    of_this_boot = {"boot": "", "keeper": [0, 0], "spare": ""}
-    record.write_text(json.dumps(json.loads(record.read_bytes()) | of_this_boot))
+    agent, of_this_boot = out / "agent", {"boot": "", "keeper": [0, 0]}
+    for record in (agent / "active/5", agent / "launched.ranks/5-3/private/record.json"):
+        fields = json.loads(record.read_text().replace(folder, "FOLDER"))
+        record.write_text(json.dumps(fields | of_this_boot))
+    links = sorted(path for path in agent.rglob("*") if path.is_symlink())
+    targets = {it.relative_to(agent): str(it.readlink().relative_to(folder)) for it in links}
+    expect(out, "links", targets)
+    for path in (agent / "launched", *links):
+        path.unlink()
 
 
 def make_keys(out, site):
@@ -336,8 +469,10 @@ def main(out):
     site = make_site(out)
     structs = layouts.structs_in(layouts.ROOTS)
     expect(out, "layouts", {name: layouts.layout(each) for name, each in structs.items()})
-    expect(out, "rows", {"readings": READING_FIELDS, "orders": ORDER_FIELDS})
+    expect(out, "rows", layouts.ROWS)
+    expect(out, "checksums", layouts.checksums(site))
     make_log(out, site)
+    make_fleet(out)
     make_store(out)
     make_agent(out)
     make_keys(out, site)

@@ -67,6 +67,12 @@ def test_promises_are_kept_in_format_4_and_a_snapshot_loses_nothing(seed, monkey
     check(plan_of(seed), 4)
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_promises_are_kept_in_format_5_and_a_snapshot_loses_nothing(seed, monkeypatch):
+    hold_at(monkeypatch, 5)
+    check(draw_plan(seed), 5)
+
+
 def test_a_request_that_needs_the_new_format_says_so(monkeypatch):
     hold_at(monkeypatch, 4)
     rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))

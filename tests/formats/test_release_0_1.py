@@ -18,6 +18,9 @@ from wattlease import raft
 from wattlease.cli.setup import load_site
 from wattlease.control.copies.papers import JobPaper
 from wattlease.daemons.controller import ControllerDaemon as Controller
+from wattlease.fleet.entries import FleetRecord
+from wattlease.fleet.ledger import FleetLedger
+from wattlease.fleet.state import FleetState
 from wattlease.ledger.amending import refusal_of
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
@@ -39,7 +42,7 @@ from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
 from wattlease_lab.driver.shard_survey import holds_intact
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
 ROUNDS = ("early", "late")
 
 
@@ -83,6 +86,7 @@ def test_the_backup_restores(old):
     assert lost_from(old, whole) == []
     # Written out, so that a restore which forgets anything more is caught.
     whole.asleep = dict.fromkeys(whole.asleep, "waking")
+    whole.memory.catch_ups = whole.memory.catch_ups and []
     whole.service |= {name: "drained" for name, x in whole.service.items() if x == "dead"}
     for job in (job for job in whole.jobs.values() if job.placed):
         job.sessions, job.lent_s = (), job.lent_s + (now - backup.taken_at).total_seconds()
@@ -110,9 +114,8 @@ async def test_a_controller_leads_from_the_log_and_gives_the_same_answers(old):
 
         await until(lambda: controller.health().ready)
         for name, event in ledger_of(old)["events"].items():
-            request = msgspec.convert(
-                event.get("first_request") or event["request"], api.EventRequest
-            )
+            fields = (event.get("first_request") or event["request"]).items()
+            request = msgspec.convert({k: v for k, v in fields if v is not None}, api.EventRequest)
             again = await ask(api.SubmitEvent(request))
             assert again["result"] == ("refused" if name.endswith("refused") else "accepted")
         for verdict in ("kept", "missed", "unknown"):
@@ -120,6 +123,18 @@ async def test_a_controller_leads_from_the_log_and_gives_the_same_answers(old):
             assert [view["verdict"] for view in views] == [verdict] * 2
         jobs = (await ask(api.ListJobs()))["items"]
         assert [job["id"] for job in jobs] == [job["id"] for job in ledger_of(old)["jobs"].values()]
+
+
+@pytest.mark.parametrize("old", ["0.5.0"], indirect=True)
+def test_a_fleets_log_and_the_next_snapshot_of_it(old):
+    snapshot, *entries = msgspec.msgpack.decode((old / "fleet").read_bytes())
+    ledger = FleetLedger(THIS.decode(snapshot, FleetState))
+    for data in entries:
+        ledger.apply(THIS.decode(data, FleetRecord))
+    expected = json.loads((old / "expected" / "fleet.json").read_bytes())
+    assert list(expected["splits"]) == list(ROUNDS)
+    for state in (ledger.state, THIS.decode(THIS.encode(ledger.state), FleetState)):
+        assert list(differences(expected, plain(state))) == []
 
 
 def test_the_stores_folder(old, tmp_path):
@@ -135,12 +150,17 @@ def test_the_stores_folder(old, tmp_path):
 
 def test_an_agent_adopts_the_rank_in_its_folder(old):
     """A process of this test stands in for the rank's keeper, which outlives an upgrade."""
-    path, rank_folder = old / "agent" / "active" / "5", old / "agent" / "ranks" / "5-3"
+    agent, rank_folder = old / "agent", old / "agent" / "ranks" / "5-3"
+    for links in old.glob("expected/links.json"):
+        for link, target in json.loads(links.read_bytes()).items():
+            (agent / link).symlink_to(agent / target)
     environment = os.environ | {"WATTLEASE_FOLDER": str(rank_folder)}
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, env=environment) as keeper:
         live = {"boot": procfs.boot_id(), "keeper": [keeper.pid, procfs.look(keeper.pid).started]}
-        path.write_text(json.dumps(json.loads(path.read_bytes()) | live))
-        runner = ProcessRunner(old / "agent", "n00")
+        for path in (agent / "active/5", *agent.rglob("record.json")):
+            record = json.loads(path.read_text().replace("FOLDER", str(agent)))
+            path.write_text(json.dumps(record | live))
+        runner = ProcessRunner(agent, "n00")
         rank = runner.scan()
     assert (rank.token, rank.job, rank.pausable, rank.exit_code) == (5, 3, True, None)
     assert runner.log(3) == "step 1\n"
@@ -167,7 +187,7 @@ def test_tokens_and_profiles(old):
     assert tokens.changes("c0").first == {hashed(secret): Identity("utility", "grid")}
 
 
-@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("old", ["0.4.0", "0.5.0"], indirect=True)
 def test_a_stores_papers_and_testimony(old):
     with closing(ShardDisk(old / "store", "test-only", Log("s0"))) as disk:
         paper = msgspec.msgpack.decode(disk.papers()[1], type=JobPaper)
@@ -175,7 +195,7 @@ def test_a_stores_papers_and_testimony(old):
     assert list(differences(ledger_of(old)["jobs"]["1"]["spec"], plain(paper.spec))) == []
 
 
-@pytest.mark.parametrize("old", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("old", ["0.4.0", "0.5.0"], indirect=True)
 def test_an_amendment_that_was_refused_before_the_upgrade_keeps_its_answer(old):
     events = backups.replay(backups.load(old / "backup").stored).events
     for name in (f"{each}-disputed" for each in ROUNDS):
