@@ -289,14 +289,14 @@ def test_a_meeting_survives_strangers_and_broken_connections():
         # A guest that missed the answer asks again while the chair is a round ahead.
         second = pool.submit(chair.maximum, [0, 0, 0, 0])
         guest.close()
-        again = Participant("127.0.0.1", port, token=7, rank=1)
-        assert again.maximum([1, 0, 5, 0]) == [1, 2, 5, 0]
-        assert again.maximum([0, 0, 0, 9]) == second.result() == [0, 0, 0, 9]
-    again.close()
+        guest._round -= 1
+        assert guest.maximum([1, 0, 5, 0]) == [1, 2, 5, 0]
+        assert guest.maximum([0, 0, 0, 9]) == second.result() == [0, 0, 0, 9]
+    guest.close()
     chair.close()
 
 
-def test_the_last_answer_is_not_repeated_to_the_next_stages_process(monkeypatch):
+def test_the_last_answer_is_not_repeated_to_the_next_stage_even_in_the_same_process():
     port = free_port()
     first, second = (Participant("127.0.0.1", port, token=7, rank=1) for _ in range(2))
     chair = Coordinator("127.0.0.1", port, token=7, size=2)
@@ -304,7 +304,6 @@ def test_the_last_answer_is_not_repeated_to_the_next_stages_process(monkeypatch)
         asked = pool.submit(first.maximum, [1, 0, 0, 0])
         assert chair.maximum([0] * 4) == asked.result()
         first.close()
-        monkeypatch.setattr(os, "getpid", lambda: 1)
         asked = pool.submit(second.maximum, [2, 0, 0, 0])
         with pytest.raises(RuntimeError, match="started again"):
             chair.maximum([0] * 4)
@@ -312,6 +311,15 @@ def test_the_last_answer_is_not_repeated_to_the_next_stages_process(monkeypatch)
         chair = Coordinator("127.0.0.1", port, token=7, size=2)
         assert chair.maximum([0] * 4) == asked.result() == [2, 0, 0, 0]
     second.close()
+    chair.close()
+
+
+def test_a_second_meeting_gets_the_port_though_a_child_has_inherited_it():
+    chair = Coordinator("127.0.0.1", port := free_port(), token=7, size=2)
+    with subprocess.Popen("cat", stdin=subprocess.PIPE, pass_fds=[chair._listener.fileno()]):
+        chair.close()
+        chair = Coordinator("127.0.0.1", port, token=7, size=2)
+        socket.create_connection(("127.0.0.1", port)).close()
     chair.close()
 
 

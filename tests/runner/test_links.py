@@ -1,5 +1,6 @@
 """Links from a checkpoint to files that no other server has."""
 
+import os
 import shutil
 import time
 
@@ -49,6 +50,17 @@ def test_a_link_to_what_the_rank_wrote_on_a_local_disk_is_refused(keeps, place):
 )
 def test_a_link_that_leaves_nothing_behind_is_kept(keeps, case):
     assert keeps(**case)
+
+
+@pytest.mark.parametrize("place", ["run/state", "run", "."])
+def test_a_link_to_files_that_it_has_made_read_only_is_refused(keeps, place, monkeypatch):
+    monkeypatch.setattr(os, "access", lambda *_: False)  # No mode keeps root from writing.
+    assert not keeps(place)
+
+
+def test_a_link_by_way_of_its_own_link_on_a_local_disk_is_refused(keeps, tmp_path):
+    (tmp_path / "latest").symlink_to(tmp_path / "my disk/run")
+    assert not keeps(tmp_path / "latest/state", kind="nfs4")
 
 
 def test_caches_and_locks_do_not_count(keeps):

@@ -30,6 +30,12 @@ ORPHANED_HOLD_S = 60.0
 """A rank that is held for a move when its folder is lost waits this long to be stopped."""
 CALLED_OFF = 1 << 62
 """As `Proposal.extra`: this rank's agent has lifted its hold, so the move cannot happen."""
+CONFERS = -1
+"""As `Proposal.pause`, in place of 0: this rank can meet once more before it calls `save`.
+
+An older copy of this package says 0, so the greatest is this only if every rank can.
+"""
+RESTARTED = "a process was started again during the save"
 
 Save = Callable[[Path], object]
 
@@ -73,10 +79,11 @@ class GangMember:
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
         self._stuck_s = float(environment.get(STUCK_VARIABLE, STUCK_S))
         local_rank, local_size = place = local_place(environment)
-        self._seat = Seat(self.mailbox.outbox, place)
+        self.seat = Seat(self.mailbox.outbox, place)
         self._speaks = local_rank == 0
         """Of a server's processes, one keeps the status and the checkpoint's folder."""
         self._attempted = self.status.left
+        self._seated = self._confers = False
         self._resumed: int | None = None
         self._held_in: int | None = None
         self._orphaned_s, self._most_orphaned_s = 0.0, orphaned_s
@@ -97,7 +104,10 @@ class GangMember:
         )
 
     def proposal(self) -> Proposal:
-        self._seat.check()
+        self.seat.check()
+        if not self._seated:
+            self._seated = True
+            self._void_unfinished_attempt()
         self._publish()
         orders = self.mailbox.read_orders()
         fresh = orders.save > self._attempted
@@ -110,6 +120,14 @@ class GangMember:
             hold=int(self._holds(orders.hold and current)),
             extra=self._resumed or 0,
         )
+
+    def _void_unfinished_attempt(self) -> None:
+        """No attempt begins without this process, so a folder that it finds is a predecessor's."""
+        with suppress(OSError, ValueError):
+            folders = filter(Path.is_dir, self.mailbox.outbox.glob("checkpoint-*"))
+            numbers = (folder.name.removeprefix("checkpoint-") for folder in folders)
+            if (begun := max(map(int, filter(str.isdecimal, numbers)))) > self._attempted:
+                self.fail(begun, RESTARTED)
 
     def _holds(self, ordered: bool) -> bool:
         """An order that is lost with the whole folder has not been lifted."""
@@ -132,6 +150,10 @@ class GangMember:
             return self.mailbox.orders.stat().st_mtime_ns
         return 0
 
+    def recall_predecessor(self) -> None:
+        self.status = self.mailbox.read_earlier_status()
+        self._attempted = self.status.left
+
     def resume_from(self, number: int) -> None:
         """The program goes on from this kept checkpoint, or with 0 from the rank's start."""
         self._resumed = number
@@ -149,7 +171,9 @@ class GangMember:
             if GangMember._present is not None:
                 GangMember._present._leave_meeting()
             self._meeting, GangMember._present = self._join(), self
-        return Proposal(*self._meeting.maximum(own))
+        wish = Proposal(*self._meeting.maximum(own._replace(pause=own.pause or CONFERS)))
+        self._confers |= wish.pause == CONFERS and not isinstance(self._meeting, meeting.Alone)
+        return wish._replace(pause=max(wish.pause, 0))
 
     def _leave_meeting(self) -> None:
         if self._meeting is not None:
@@ -186,12 +210,12 @@ class GangMember:
         self._publish()
 
     def _publish(self) -> None:
-        if self._speaks:
+        if self._speaks and not self.seat.is_anothers():
             self._writer.publish(self._due)
 
     def close(self) -> None:
         self._leave_meeting()
-        self._seat.leave()
+        self.seat.leave()
 
     def fail(self, number: int, cause: str) -> None:
         """Answer an order to save with "no"."""
@@ -215,14 +239,21 @@ class GangMember:
 
     def _attempt(self, number: int, save: Save | None, progress_s: float) -> None:
         folder = self.mailbox.checkpoint(number)
-        self.discard_checkpoints(before=number)
+        unready = _failure(partial(self._make_ready, number))
         self._attempted, self._unmoved, self._orders_written = number, True, self._orders_time()
-        cause = _failure(partial(_write, folder, save))
+        if self._confers and self.on_any_rank(bool(unready)):
+            self.fail(number, unready)
+            return
+        # Even if it is unready, since the other ranks may wait for this one inside `save`.
+        raised = _failure(partial(_write, folder, save))
+        cause = unready or raised
         with ending_if_stuck(cause, partial(self._report_failure, number, cause), self._stuck_s):
             failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
             cause = cause or _failure(partial(hard_links.detach, folder))
+            if not self.seat.is_intact():  # What `save` wrote before that is missing.
+                cause = "the rank's folder was lost during the save"
         if failed or cause:
             self.fail(number, cause)
         else:
@@ -231,6 +262,21 @@ class GangMember:
                 self.status, saved=number, saved_progress_s=progress_s, saved_bytes=size
             )
             self.report(waiting=False)
+
+    def _make_ready(self, number: int) -> None:
+        """Make the attempt's folder. Raises if the attempt is known to fail."""
+        if number <= self._attempted:  # Another rank was started again before it heard of it.
+            raise SaveRefusedError(RESTARTED)
+        self.seat.renew()
+        self.discard_checkpoints(before=number)
+        self.mailbox.checkpoint(number).mkdir(exist_ok=True)  # A server's processes share it.
+        # A process that is alone may as well try, since nobody waits for it in a collective.
+        if self._confers and self._speaks:
+            free = shutil.disk_usage(self.mailbox.outbox).free
+            if free < (needed := self.status.saved_bytes or _bytes_in(self.mailbox.restore)):
+                raise SaveRefusedError(
+                    f"the server's disk is full: it has {free} bytes free, and {needed} are needed"
+                )
 
 
 def _inode(path: Path) -> int:
@@ -251,10 +297,7 @@ def _bytes_in(folder: Path) -> int:
 def _write(folder: Path, save: Save | None) -> None:
     if save is None:
         raise ValueError("the program gives `safe_point` no `save`")
-    try:
-        folder.mkdir(exist_ok=True)
-    finally:
-        save(folder)  # Even with no folder, since the other ranks may wait for this one inside it.
+    save(folder)
 
 
 def _failure(work: Callable[[], None]) -> str:

@@ -63,20 +63,32 @@ class LinkRules:
             return True
         if real.is_relative_to(SHARED_MEMORY):
             return real == SHARED_MEMORY or not real.exists() or real.stat().st_uid == os.geteuid()
-        if self._one_machine or _kind_of_disk(real) not in OWN_DISKS:
+        if self._one_machine:
             return False
-        return os.access(real, os.W_OK) and self._has_written_in(real)
+        for link in filter(os.path.islink, (target, *target.parents)):
+            if self._has_written(link) and _kind_of_disk(link.parent.resolve()) in OWN_DISKS:
+                return True
+        if _kind_of_disk(real) not in OWN_DISKS:
+            return False
+        return any(map(self._has_written, _within_reach(real) if os.path.isdir(real) else [real]))
 
-    def _has_written_in(self, top: Path) -> bool:
-        for path in _tree(top) if top.is_dir() else [top]:
-            with suppress(OSError):
-                seen = path.lstat()
-                own = stat.S_ISREG(seen.st_mode) and seen.st_uid == os.geteuid()
-                # Python's caches and lock files are no part of anyone's work.
-                own &= seen.st_size > 0 and path.parent.name != "__pycache__"
-                if own and seen.st_ctime >= self._began_s:
-                    return True
+    def _has_written(self, path: Path) -> bool:
+        """A file's mode says nothing, since a program may make its own files read-only."""
+        with suppress(OSError):
+            seen = path.lstat()
+            own = stat.S_IFMT(seen.st_mode) in (stat.S_IFREG, stat.S_IFLNK)
+            # Python's caches and lock files are no part of anyone's work.
+            own &= seen.st_size > 0 and path.parent.name != "__pycache__"
+            return own and seen.st_uid == os.geteuid() and seen.st_ctime >= self._began_s
         return False
+
+
+def _within_reach(top: Path) -> Iterator[Path]:
+    """What is in the folders that this user owns or may write. A data set has millions of files."""
+    for parent, folders, files in os.walk(top):
+        with suppress(OSError):
+            if os.stat(parent).st_uid == os.geteuid() or os.access(parent, os.W_OK):
+                yield from (Path(parent, name) for name in folders + files)
 
 
 def _tree(top: Path) -> Iterator[Path]:

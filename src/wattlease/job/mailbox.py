@@ -69,6 +69,10 @@ class Acknowledged:
     progress_s: float = 0.0
 
 
+FORGOTTEN = Acknowledged(number=1 << 62)
+"""The server has lost the rank's folder. Any checkpoint may be in the log, and it has no copy."""
+
+
 class Mailbox:
     """A rank's folder. The job can write only inside `work`, `restore` and `outbox`."""
 

@@ -29,7 +29,7 @@ COMPLAIN_S = 30.0
 # Format, seal, round, rank, then the numbers.
 _MESSAGE = struct.Struct(f"!IQQI{WIDTH}q")
 GREETING = 0
-"""In place of a round. A guest says its count of the gang, which round it is at, and its pid.
+"""In place of a round. A guest says its count of the gang, which round it is at, and its badge.
 
 Rank 0 answers only if it has begun again since the guest did. Older releases ignore a greeting.
 """
@@ -73,6 +73,7 @@ class Coordinator:
         self._seal = _Seal(token, secret)
         self._size = size
         self._rule = rule
+        self._pid = os.getpid()
         self._round = 1
         """The one that is being gathered."""
         self._brought: dict[int, Sequence[int]] = {}
@@ -80,7 +81,7 @@ class Coordinator:
         self._closed = threading.Event()
         self._error: RuntimeError | None = None
         self._answer = b""
-        self._pids: dict[int, int] = {}
+        self._badges: dict[int, int] = {}
         self._partial: dict[socket.socket, bytes] = {}
         self._guests: dict[int, socket.socket] = {}
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -106,6 +107,9 @@ class Coordinator:
     def close(self) -> None:
         self._closed.set()
         for connection in [self._listener, *self._partial]:
+            if self._pid == os.getpid():  # Its forked children have these sockets open too.
+                with suppress(OSError):
+                    connection.shutdown(socket.SHUT_RDWR)
             connection.close()
         self._selector.close()
 
@@ -175,15 +179,15 @@ class Coordinator:
             self._send_answer(connection)
 
     def _greet(
-        self, connection: socket.socket, rank: int, size: int, round_number: int, pid: int
+        self, connection: socket.socket, rank: int, size: int, round_number: int, badge: int
     ) -> None:
         if size != self._size:
             raise RuntimeError(
                 f"one server counts {self._size} processes in the gang, and another {size}: "
                 "LOCAL_WORLD_SIZE must be the same on every server"
             )
-        # The last answer is only for the process that asked, and not for its successor.
-        if self._pids.setdefault(rank, pid) != pid or (round_number == 1 and self._round > 2):
+        # The last answer is only for the guest that asked, and not for its successor.
+        if self._badges.setdefault(rank, badge) != badge or (round_number == 1 and self._round > 2):
             raise RuntimeError(OUT_OF_STEP)
         if round_number > self._round:
             with suppress(OSError):
@@ -211,6 +215,8 @@ class Participant:
         self._rank = rank
         self._size = size
         self._round = 0
+        (self._badge,) = struct.unpack("q", os.urandom(8))
+        """Tells this guest from an earlier one of its rank, even in the same process."""
         self._connection: socket.socket | None = None
 
     def maximum(self, numbers: Sequence[int]) -> list[int]:
@@ -241,7 +247,7 @@ class Participant:
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
             self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
-            numbers = self._size, self._round, os.getpid(), 0
+            numbers = self._size, self._round, self._badge, 0
             question = self._seal.pack(GREETING, self._rank, *numbers) + question
         self._connection.sendall(question, socket.MSG_NOSIGNAL)
         answer = b""

@@ -45,23 +45,38 @@ class Job:
             self._progress_s = max(self._progress_s, kept.progress_s)
         self._reported_at = -math.inf
         self._acknowledged = 0
+        self._stood_by = False
 
     @cached_property
     def restore_folder(self) -> Path | None:
         """What this rank saved in the last acknowledged checkpoint; None if there is none.
 
         It is settled when it is first read, which waits for a checkpoint that is being stored.
+        It raises `RuntimeError` if this server cannot tell which is the last, or has no copy.
         """
         if self._member is None:
             return resuming.at_start(self._environment).folder
+        if self._member.seat.is_anothers():
+            self._stood_by = True
+            return resuming.of_the_worker(self._member, self._environment)
         point = resuming.newest(self._member, self._environment)
         self._progress_s = max(self._progress_s, point.progress_s)
         return point.folder
 
     def wait_for_gang(self) -> None:
         """Return once every rank is here. Call it before a rendezvous that can time out."""
-        if self._member is not None:
-            self._member.gather()
+        if self._member is None:
+            return
+        if self._stood_by:
+            self._take_over(self._member)
+        self._member.gather()
+
+    def _take_over(self, member: GangMember) -> None:
+        """This process was loaded while its predecessor still ran, and may have saved."""
+        member.recall_predecessor()
+        if resuming.newest(member, self._environment).folder != self.restore_folder:
+            raise RuntimeError(f"its predecessor has saved a newer checkpoint. {resuming.ADVICE}")
+        self._stood_by = False
 
     def safe_point(self, save: Callable[[Path], object] | None = None) -> None:
         """Pause or checkpoint here if any rank was asked to. Every rank calls it at each step.
@@ -71,6 +86,8 @@ class Job:
         """
         if self._member is None:
             return
+        if self._stood_by:
+            self._take_over(self._member)
         if self._maximum is None:
             proposal = self._member.agree()
         else:

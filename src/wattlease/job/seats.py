@@ -5,7 +5,6 @@ missing from it, and the job must not go on as if it could be moved.
 """
 
 import errno
-import fcntl
 import os
 from collections.abc import Mapping
 from contextlib import suppress
@@ -34,6 +33,7 @@ class Seat:
         self._outbox = outbox
         self._place = place
         self._miscounted = outbox / "miscounted"
+        self._file = outbox / f"seat-{place.rank}-of-{place.size}"
         self._taken = False
         self._lock: int | None = None
         if not 0 <= place.rank < place.size:
@@ -48,15 +48,38 @@ class Seat:
         if os.path.exists(self._miscounted):  # It raises nothing while the folder is made again.
             raise RuntimeError(f"a process on this server is missing from checkpoints: {ADVICE}")
 
+    def is_anothers(self) -> bool:
+        """Whether this process only stands by, as a data loader that imports its program again."""
+        with suppress(OSError):
+            return not self._taken and not _lock(self._open(), os.F_TEST)
+        return False
+
+    def is_intact(self) -> bool:
+        """False once the rank's folder has been emptied or replaced, even if it is there again."""
+        with suppress(OSError):
+            return os.path.samestat(os.fstat(self._open()), self._file.stat())
+        return False
+
+    def renew(self) -> None:
+        """Take the seat again, if it was lost with its folder."""
+        if not self.is_intact():
+            self.leave()
+            self._take()
+
     def leave(self) -> None:
         if self._lock is not None:
             os.close(self._lock)
         self._lock = None
 
+    def _open(self) -> int:
+        """It stays open, since to close any handle of a file frees the process's lock on it."""
+        if self._lock is None:
+            self._lock = os.open(self._file, os.O_RDWR | os.O_CREAT, 0o600)
+        return self._lock
+
     def _take(self) -> None:
         rank, size = self._place
-        self._lock = os.open(self._outbox / f"seat-{rank}-of-{size}", os.O_RDWR | os.O_CREAT, 0o600)
-        if not _lock(self._lock):
+        if not _lock(self._open()):
             self._refuse(f"two processes on this server both have LOCAL_RANK {rank}")
         for other in self._outbox.glob("seat-*"):
             if not other.name.endswith(f"-of-{size}"):
@@ -70,9 +93,9 @@ class Seat:
         raise RuntimeError(f"{why}: {ADVICE}")
 
 
-def _lock(file: int) -> bool:
+def _lock(file: int, how: int = os.F_TLOCK) -> bool:
     try:
-        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        os.lockf(file, how, 0)
     except OSError as error:
         if error.errno in (errno.EACCES, errno.EAGAIN):
             return False

@@ -9,7 +9,6 @@ import logging
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from dataclasses import replace
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -78,7 +77,9 @@ class DiskWaryRunner(ProcessRunner):
         self._ask_disk(super().release, _lift_hold, even_late=True)
 
     def acknowledge(self, number: int) -> None:
-        self.write(partial(super().acknowledge, number))
+        """The job must hear of it before the order is lifted, or it takes the save for failed."""
+        on_disk = partial(super().acknowledge, number)
+        self._ask_disk(on_disk, lambda instance: instance.folder.announce(number), even_late=True)
 
     catch_up = acknowledge
 
@@ -162,4 +163,4 @@ class DiskWaryRunner(ProcessRunner):
 
 
 def _lift_hold(instance: Instance) -> None:
-    instance.folder.write_orders(replace(instance.folder.read_orders(), save=0, hold=False))
+    instance.folder.order_save(0, hold=False)
