@@ -54,7 +54,7 @@ def test_an_old_release_does_not_let_go_of_a_newer_hold():
     bench.grant(tasks=[Save(7, 20, True, ("a", "b"))])
     bench.machine.transfers[0].finished = True
     bench.wait(0.1)
-    assert bench.replies == [Saved(7, 20, SHARD, (1, 2), 12.0)]
+    assert bench.replies == [Saved(7, 20, SHARD, (1, 2), 12.0, resumed=0)]
     bench.grant(tasks=[Release(7, 19, 3)])
     assert (bench.report.phase, bench.machine.acknowledged) == (Phase.HELD, [])
     bench.grant(tasks=[Release(7, 20, 20)])

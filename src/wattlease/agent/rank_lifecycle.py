@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from wattlease.model.jobs import ShardKey
 from wattlease.model.leases import Phase
-from wattlease.model.ports import Rank, Runner, SaveError, Shipper, Transfer
+from wattlease.model.ports import LocalCheckpoint, Rank, Runner, SaveError, Shipper, Transfer
 from wattlease.model.tasks import (
     MAX_CAUSE,
     Described,
@@ -54,7 +54,7 @@ class RankLifecycle:
         self._stop: Stop | None = None
         self._newest_save = 0
         self._save: Save | None = None
-        self._upload: tuple[Transfer, float] | None = None
+        self._upload: tuple[Transfer, LocalCheckpoint] | None = None
         self._saved: Saved | None = None
         self._unanswered: Saved | None = None
         """Its shard is stored, and no leader has said yet whether that checkpoint counts."""
@@ -266,14 +266,15 @@ class RankLifecycle:
         if snapshot := self._runner.snapshot(save.number):
             key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
             transfer = self._shipper.upload(key, save.token, folder, save.stores, save.exact)
-            self._upload = transfer, snapshot.progress_s
+            self._upload = transfer, snapshot
 
-    def _uploaded(self, save: Save, transfer: Transfer, progress_s: float) -> Saved:
+    def _uploaded(self, save: Save, transfer: Transfer, local: LocalCheckpoint) -> Saved:
         if transfer.shard is None:
             raise SaveError(transfer.error)
         if not self._holds(save):
             raise SaveError(NOT_HELD)
-        return Saved(save.token, save.number, transfer.shard, transfer.boots, progress_s)
+        saved = Saved(save.token, save.number, transfer.shard, transfer.boots, local.progress_s)
+        return replace(saved, resumed=local.resumed)
 
     def _holds(self, save: Save) -> bool:
         """The leader stops a job on the answer to a hold, so any work since then would be lost."""

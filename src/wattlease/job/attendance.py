@@ -31,13 +31,15 @@ ORPHANED_HOLD_S = 60.0
 CALLED_OFF = 1 << 62
 """As `Proposal.extra`: this rank's agent has lifted its hold, so the move cannot happen."""
 CONFERS = -1
-"""As `Proposal.pause`, in place of 0: this rank can meet once more before it calls `save`.
+"""As `Proposal.pause`, in place of 0: this rank knows the newer meetings, as before `save`.
 
-An older copy of this package says 0, so the greatest is this only if every rank can.
+An older copy of this package says 0, so the greatest is this only if every rank does.
 """
 RESTARTED = "a process was started again during the save"
 
 Save = Callable[[Path], object]
+Work = Callable[[], float]
+"""Gives the seconds of work that a save holds, once it has been made."""
 
 
 class SaveRefusedError(Exception):
@@ -83,7 +85,9 @@ class GangMember:
         self._speaks = local_rank == 0
         """Of a server's processes, one keeps the status and the checkpoint's folder."""
         self._attempted = self.status.left
-        self._seated = self._confers = False
+        self.confers = False
+        """It has met a gang in which every rank knows the meetings that came after 0.5.0."""
+        self._seated = False
         self._resumed: int | None = None
         self._held_in: int | None = None
         self._orphaned_s, self._most_orphaned_s = 0.0, orphaned_s
@@ -172,7 +176,7 @@ class GangMember:
                 GangMember._present._leave_meeting()
             self._meeting, GangMember._present = self._join(), self
         wish = Proposal(*self._meeting.maximum(own._replace(pause=own.pause or CONFERS)))
-        self._confers |= wish.pause == CONFERS and not isinstance(self._meeting, meeting.Alone)
+        self.confers |= wish.pause == CONFERS and not isinstance(self._meeting, meeting.Alone)
         return wish._replace(pause=max(wish.pause, 0))
 
     def _leave_meeting(self) -> None:
@@ -189,7 +193,7 @@ class GangMember:
             time.sleep(POLL_S)
         self.report(waiting=False)
 
-    def attend(self, proposal: Proposal, save: Save | None, progress_s: float) -> None:
+    def attend(self, proposal: Proposal, save: Save | None, progress_s: Work) -> None:
         """Stay at this point of the work until no rank has a reason to."""
         while proposal.pause or proposal.save or proposal.hold:
             if proposal.save and not proposal.pause:
@@ -237,11 +241,11 @@ class GangMember:
             if path != self.mailbox.checkpoint(before):
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _attempt(self, number: int, save: Save | None, progress_s: float) -> None:
+    def _attempt(self, number: int, save: Save | None, progress_s: Work) -> None:
         folder = self.mailbox.checkpoint(number)
         unready = _failure(partial(self._make_ready, number))
         self._attempted, self._unmoved, self._orders_written = number, True, self._orders_time()
-        if self._confers and self.on_any_rank(bool(unready)):
+        if self.confers and self.on_any_rank(bool(unready)):
             self.fail(number, unready)
             return
         # Even if it is unready, since the other ranks may wait for this one inside `save`.
@@ -259,7 +263,7 @@ class GangMember:
         else:
             size = _bytes_in(folder) if self._speaks and self._resumed is not None else 0
             self.status = replace(
-                self.status, saved=number, saved_progress_s=progress_s, saved_bytes=size
+                self.status, saved=number, saved_progress_s=progress_s(), saved_bytes=size
             )
             self.report(waiting=False)
 
@@ -271,7 +275,7 @@ class GangMember:
         self.discard_checkpoints(before=number)
         self.mailbox.checkpoint(number).mkdir(exist_ok=True)  # A server's processes share it.
         # A process that is alone may as well try, since nobody waits for it in a collective.
-        if self._confers and self._speaks:
+        if self.confers and self._speaks:
             free = shutil.disk_usage(self.mailbox.outbox).free
             if free < (needed := self.status.saved_bytes or _bytes_in(self.mailbox.restore)):
                 raise SaveRefusedError(

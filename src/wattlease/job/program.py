@@ -94,7 +94,7 @@ class Job:
             proposal = Proposal(*map(int, self._maximum(list(self._member.proposal()))))
         self._member.check_moment(proposal)
         if proposal.pause or proposal.save or proposal.hold:
-            self._member.attend(proposal, save, self._progress_s)
+            self._member.attend(proposal, save, lambda: self._progress_s)
 
     def progress(self, work_s: float) -> None:
         """Say how much work is done since the job first began, in seconds at full speed."""

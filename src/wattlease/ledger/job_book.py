@@ -24,6 +24,7 @@ KEPT_FINISHED_JOBS = 20_000
 KEPT_FINISHED_SPEC_BYTES = 16 << 20
 BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
+SAME_DUMP_FROM_FORMAT = 6
 
 
 def is_next_revision(old: JobSpec, new: JobSpec) -> bool:
@@ -39,6 +40,15 @@ def _spec_bytes(job: JobRecord) -> int:
     if job.spec.on_exit:
         fields["on_exit"] = {"signal": None, "stop_file": None} | fields["on_exit"]
     return len(msgspec.msgpack.encode(fields))
+
+
+def _holds_same_dump(job: JobRecord, manifest: Manifest) -> bool:
+    """Another copy of the last checkpoint's files shows no success, and is no new generation.
+
+    An unmodified program's ranks repeat their last figure unless the check's number has grown.
+    """
+    last = job.checkpoint
+    return bool(last and job.spec.checkpoint == "exit" and manifest.progress_s == last.progress_s)
 
 
 def _fits(job: JobRecord, servers: tuple[str, ...], listed: packing.Contents) -> bool:
@@ -333,9 +343,13 @@ class JobBook:
         manifest, last = saved.manifest, job.checkpoint
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
-        self._keep_checkpoint(job, manifest, record)
-        job.checkpoint_at, job.failures = record.at, 0
-        job.failed_on, job.saves_fail, job.asks = (), False, max(job.asks - saved.asks, 0)
+        if record.format >= SAME_DUMP_FROM_FORMAT and _holds_same_dump(job, manifest):
+            job.checkpoint = manifest
+        else:
+            self._keep_checkpoint(job, manifest, record)
+            job.failures, job.failed_on = 0, ()
+        job.checkpoint_at, job.saves_fail = record.at, False
+        job.asks = max(job.asks - saved.asks, 0)
         if saved.held and job.state == "leaving":
             self._enter(job, "stopping")
         return True

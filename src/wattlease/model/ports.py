@@ -90,6 +90,8 @@ class LocalCheckpoint(Struct, frozen=True):
 
     folder: str
     progress_s: float
+    resumed: int = 0
+    """As `Saved.resumed`."""
 
 
 class Calendar(Protocol):

@@ -32,6 +32,10 @@ class CheckResult(NamedTuple):
     def is_number(self) -> bool:
         return NONE < self.progress < DONE
 
+    @property
+    def is_none(self) -> bool:
+        return self.progress == NONE and not self.fault
+
     def __str__(self) -> str:
         return self.fault or f"prints {in_words(self.progress)}"
 
@@ -90,14 +94,19 @@ def _tail(file: int) -> str:
     return os.pread(file, TAIL_BYTES, start).decode(errors="replace")
 
 
+def greatest_number(reading: CheckResult, gang: GangMember) -> float:
+    """Of those that the ranks' checks print; 0 if there is none. Every rank must ask."""
+    # Floats that are not negative have the same order as their bits.
+    own = struct.unpack("q", struct.pack("d", reading.progress))[0] if reading.is_number else 0
+    return float(struct.unpack("d", struct.pack("q", gang.agree(extra=own).extra))[0])
+
+
 def objection(reading: CheckResult, floor: float, independent: bool, gang: GangMember) -> str:
     """Why the job cannot go on from this rank's files, if it cannot. Every rank must ask.
 
     `floor` is the progress of the rank's last checkpoint.
     """
-    # Floats that are not negative have the same order as their bits.
-    own = struct.unpack("q", struct.pack("d", reading.progress))[0] if reading.is_number else 0
-    greatest = struct.unpack("d", struct.pack("q", gang.agree(extra=own).extra))[0]
+    greatest = greatest_number(reading, gang)
     if reading.fault:
         return f"its check {reading}"
     if reading.progress < floor:

@@ -55,7 +55,7 @@ class ExitMode:
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
         self._read = Check(rule.check, environment, self._clock).read
-        self._copier = DumpCopier(self._files, self._read, self._member, rule.independent)
+        self._copier = DumpCopier(self._files, self._read, self._member, start, self._clock)
         self._program = ProcessTree((), environment, self._clock)
         self._floor = NONE
         """The progress of the newest checkpoint that this rank was given, or has handed over."""
@@ -281,6 +281,7 @@ class ExitMode:
         if member.on_any_rank(bool(cause)) or not member.on_any_rank(telling.running):
             member.fail(number, cause)
             return 0
+        self._copier.prepare_for_order()
         telling.tell()
         if not telling.await_first():
             self._outlast(telling)
@@ -288,7 +289,9 @@ class ExitMode:
         if lost := self._lost_folder():
             return lost
         reading = self._read_what_is_left()
-        if cause := objection(reading, self._floor, rule.independent, member):
+        own_code = 0 if telling.cut_short else self._program.poll() or 0
+        doubt = self._copier.stateless.doubt_of_exit(reading, own_code)
+        if cause := objection(reading, self._floor, rule.independent, member) or doubt:
             say(f"it was told to save and exited with {self._program.poll()}, but {cause}")
             return CHECK_FAILED  # The other ranks wait at the next meeting, until they are stopped.
         if not member.on_any_rank(reading.progress != DONE):
@@ -336,8 +339,7 @@ class ExitMode:
     def _hand_over(self, stopped_at: CheckResult | None) -> None:
         """Answer the orders that stand. With no reading, the program runs on meanwhile."""
         if (proposal := self._member.agree()).save:
-            progress_s = self._start.progress_s + self._clock.slept_s
-            self._member.attend(proposal, partial(self._copy, stopped_at), progress_s)
+            self._member.attend(proposal, partial(self._copy, stopped_at), self._copier.work_s)
 
     def _copy(self, stopped_at: CheckResult | None, folder: Path) -> None:
         member = self._member

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting, select
 from wattlease.control.copies.census import COPIES
@@ -24,6 +25,7 @@ from wattlease.model.copies import first_number
 from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
 from wattlease.model.site import Site
+from wattlease.model.succession import why_behind
 from wattlease.model.tasks import Release, Save, Saved
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -50,6 +52,14 @@ MAX_ATTEMPTS = 2000
 def transfer_s(size_gb: Size, site: Site) -> Size:
     """The longest that a checkpoint should take to reach the stores."""
     return 2 * len(site.stores) * size_gb / site.storage_gb_per_s
+
+
+def _why_behind_the_log(job: JobRecord, saved: Saved) -> str:
+    """The rank's own server may have forgotten what was acknowledged."""
+    if (last := job.checkpoint) is None or saved.resumed is None:
+        return ""
+    began_with = last.number if last.token != job.token else 0
+    return why_behind(saved.progress_s, saved.resumed or began_with, last.number, last.progress_s)
 
 
 @dataclass
@@ -164,6 +174,8 @@ class Checkpoints:
         self.server_table.saves.answer(server)
         if attempt.logged:
             return
+        if saved.shard and (cause := _why_behind_the_log(attempt.job, saved)):
+            saved = replace(saved, shard=None, cause=cause)
         if saved.shard is None:
             self._give_up(attempt, "a shard could not be written", now)
             if (setback := self.setback(attempt.job)) and setback.count > 1:
