@@ -140,3 +140,14 @@ def test_gangs_that_one_cut_off_server_would_keep_past_their_limit_break_no_book
     live.wait(290)
     assert live.power_mw() < target_mw
     assert live.state("behind") == "failed", "it has had its turn"
+
+
+def test_the_limit_stands_still_while_the_job_is_held_for_a_move():
+    live = LiveSite(2, jobs=NO_JOBS, layout={"storage_gb_per_s": 1})
+    live.submit("job", work_s=20, time_limit_s=30, checkpoint="api", checkpoint_gb=30)
+    live.wait(15)
+    first = live.ask(api.MoveJob("job"))
+    live.wait(25)
+    assert live.state("job") == "leaving"
+    live.wait(400)
+    assert live.state("job") == "done" and live.ask(api.GetJob("job")).token > first.token

@@ -47,6 +47,8 @@ ROUTINE_S = 0.6
 SLOW_S = 10.0
 """One that outlasts its transfer by this is waiting for its job, and no longer counts."""
 MAX_ATTEMPTS = 2000
+OVERDUE_S = 10.0
+"""A checkpoint often waits a few seconds for its turn. After this long, its job says why."""
 
 
 def transfer_s(size_gb: Size, site: Site) -> Size:
@@ -60,6 +62,14 @@ def _why_behind_the_log(job: JobRecord, saved: Saved) -> str:
         return ""
     began_with = last.number if last.token != job.token else 0
     return why_behind(saved.progress_s, saved.resumed or began_with, last.number, last.progress_s)
+
+
+def _able(snapshot: SiteSnapshot, at: list[int] | slice) -> Mask:
+    """Which of these servers could take an order to save."""
+    able = snapshot.responsive[at] & snapshot.current[at] & snapshot.running[at]
+    able &= snapshot.run[at] | snapshot.declines_pause[at]
+    phase = snapshot.phase[at]
+    return able & (phase >= Phase.RUNNING.value) & (phase <= Phase.HELD.value)
 
 
 @dataclass
@@ -126,6 +136,23 @@ class Checkpoints:
         setback = self._setbacks.get(job.number)
         return setback if setback and setback.token == job.token else None
 
+    def why_overdue(self, job: JobRecord, snapshot: SiteSnapshot) -> str:
+        """Why no attempt has begun at a checkpoint that is due; nothing if none is."""
+        servers, now = self.allocations.servers_of[job.number], snapshot.now
+        overdue_s = self.clock.seconds(now) - self.allocations.checkpoint_due[servers[0]]
+        launched = snapshot.current[servers] & (snapshot.phase[servers] >= Phase.RUNNING.value)
+        if overdue_s < OVERDUE_S or job.number in self.attempts or not launched.all():
+            return ""
+        if not _able(snapshot, servers).all():
+            return "a rank is paused or silent"
+        if not self.copy_manager.takes_shards(now):
+            return "fewer than two stores can take it"
+        return "it waits for its turn at the stores, or under the ramp limit"
+
+    def holding(self) -> Mask:
+        """The servers whose ranks may have been told to stand still once they have saved."""
+        return self.allocations.leaving | self._unreleased
+
     def urgent(self, now: LeaseTime) -> bool:
         """Whether a leaving job is using the storage, so that all else should wait."""
         return any(attempt.hold for attempt in self._flying(now))
@@ -145,9 +172,7 @@ class Checkpoints:
         No save is begun in order to park a job, unless that is still `needed`.
         """
         now = snapshot.now
-        able = snapshot.responsive & snapshot.current & snapshot.running & snapshot.run
-        able &= (snapshot.phase >= Phase.RUNNING.value) & (snapshot.phase <= Phase.HELD.value)
-        unfit = snapshot.units.servers(snapshot.units.tally(~able) > 0)
+        unfit = snapshot.units.servers(snapshot.units.tally(~_able(snapshot, slice(None))) > 0)
         for attempt in list(self.attempts.values()):
             if not (attempt.hold or attempt.whole_at) and (
                 parking or attempt.job.state == "leaving"

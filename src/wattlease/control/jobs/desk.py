@@ -68,7 +68,7 @@ class JobDesk:
         self.roll_call.tick(view)
         self.instances.tick(view, self.evacuation.sleepy, self.evacuation.promised.owed)
         self.tenants.tick(view)
-        self.time_limits.tick(view)
+        self.time_limits.tick(view, self.checkpoints.holding())
         self.scheduler.tick(view.now)
 
     def arrange(self, view: SiteSnapshot, saves_wait: Mask, gated: bool, may_raise: bool) -> None:

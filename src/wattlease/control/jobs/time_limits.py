@@ -63,12 +63,13 @@ class TimeKeeper:
             self._note(job, servers[0], now)
             self.allocations.ends_s[servers] = self._end_s(servers[0], now)
 
-    def tick(self, snapshot: SiteSnapshot) -> None:
+    def tick(self, snapshot: SiteSnapshot, holding: Mask) -> None:
+        """The ranks on the servers in `holding` stand still while their checkpoints are stored."""
         now, site = snapshot.now, snapshot.inventory.site
         since, self._watched_at = self._watched_at, now
         if not len(heads := self._heads()):
             return
-        self._held_at[heads[_held(snapshot)[snapshot.units.row[heads]]]] = now
+        self._held_at[heads[_held(snapshot, holding)[snapshot.units.row[heads]]]] = now
         free = self._held_at[heads] < since - site.ratings.cap_settle_s
         # After a longer gap, a lease may have lapsed and been renewed unseen.
         if now - since <= site.timing.silent_s:
@@ -141,10 +142,10 @@ class TimeKeeper:
         return TimeLeft(number, token, float(self._left_s[head]), self._counted_s if free else None)
 
 
-def _held(snapshot: SiteSnapshot) -> Mask:
-    """By job: whether any server of its is, or may be, capped, paused, sliced or not yet going."""
+def _held(snapshot: SiteSnapshot, holding: Mask) -> Mask:
+    """By job: whether any server of its may be capped, paused, sliced, held or not yet going."""
     phase, draws = snapshot.phase, snapshot.draws
-    going = snapshot.run & ((phase == Phase.RUNNING) | (phase == Phase.SAVING))
+    going = snapshot.run & ((phase == Phase.RUNNING) | ((phase == Phase.SAVING) & ~holding))
     # A job may want more than it ever has, so a cap at its peak is harmless only while it is under.
     clear = snapshot.estimate_w < CLEAR_OF_CAP * snapshot.cap_w
     wanted_w = np.where(clear, draws.high_w, snapshot.inventory.peak_w)

@@ -94,7 +94,7 @@ def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask, fired: bool) -> In
     fit = launched[at] | (allocations.unregistered[at] & (phase[at] == Phase.EMPTY.value))
     fit &= snapshot.flags[at] & leases.LEASED != 0
     # A raise quotes the server's last report, so its answer to a pause would make that void.
-    fit &= run | (snapshot.flags[at] & leases.RUN == 0)
+    fit &= run | (snapshot.flags[at] & leases.RUN == 0) | snapshot.declines_pause[at]
     # Raising a cap that does not work would only hide that it does not.
     fit &= ~(run & snapshot.draws.capless[at] & plan.priced[at])
     # Ranks that wait for another rise with it, and must do so under the caps that they have now.

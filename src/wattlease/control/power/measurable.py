@@ -5,6 +5,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import CLOCK_DOUBT
 from wattlease.model.site import TARGET_SLACK
 
 LEAST_SPAN = 10
@@ -18,7 +19,15 @@ def resume_steps_w(snapshot: SiteSnapshot) -> Floats:
 
 def measurable(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask:
     """By unit. `room_w` is the rise that the ramp surely has room for in a second."""
-    return _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w) & readable(snapshot)
+    able = _within_ramp(snapshot, steps_w, room_w) & ~_lone(snapshot, steps_w)
+    return able & readable(snapshot) & ~_lacks_a_clock(snapshot)
+
+
+def _lacks_a_clock(snapshot: SiteSnapshot) -> Mask:
+    """A server whose clock is in doubt does not slice a gang."""
+    units = snapshot.units
+    in_doubt = units.tally(snapshot.flags & CLOCK_DOUBT != 0) > 0
+    return in_doubt & (units.size > 1) & (units.duty > 0)
 
 
 def _within_ramp(snapshot: SiteSnapshot, steps_w: Floats, room_w: float) -> Mask:

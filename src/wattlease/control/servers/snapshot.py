@@ -24,7 +24,7 @@ from wattlease.control.servers.turns import JobTurns
 from wattlease.control.units import Units
 from wattlease.model.draws import cap_left
 from wattlease.model.jobs import JobSpec
-from wattlease.model.leases import STUCK
+from wattlease.model.leases import RUN, STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -139,6 +139,14 @@ class SiteSnapshot:
     @derived
     def controlled(self) -> Mask:
         return self.responsive & self.has_job & ~self.draws.blind
+
+    @derived
+    def declines_pause(self) -> Mask:
+        """It has answered an order to pause and runs on, as a gang does with a clock in doubt."""
+        declines: Mask = ~self.run & (self.flags & RUN != 0)
+        at = np.flatnonzero(declines)
+        declines[at] = self.envelope.server_table.acknowledged(at)
+        return declines
 
     @derived
     def unhindered(self) -> Mask:
