@@ -1,9 +1,12 @@
 """The programs in examples/, as jobs that talk only over loopback."""
 
 import re
+import shlex
 import subprocess
 import tempfile
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from tests.runner.harness import Yard, job_python
 from wattlease.model.jobs import ExitCheckpoint, JobSpec
@@ -49,6 +52,19 @@ def ddp(yard: Yard, steps: int, pause="step", workload: str = "w") -> JobSpec:
     env = yard.env | {"GLOO_SOCKET_IFNAME": "lo"}
     pause_s = 0.5 if pause == "step" else 0.0
     return JobSpec(workload, command, 2, pause=pause, pause_s=pause_s, checkpoint="api", env=env)
+
+
+def with_restarts(spec: JobSpec) -> JobSpec:
+    """The same program as two workers in all, which torchrun starts again if one dies."""
+    python, *program = spec.command
+    torchrun = (
+        f"{python} -m torch.distributed.run --max-restarts=3 --nnodes={spec.servers} "
+        f"--nproc-per-node={2 // spec.servers} --local-addr=127.0.0.1 --rdzv-backend=c10d "
+        "--rdzv-endpoint=127.0.0.1:$WATTLEASE_PORT --rdzv-conf=is_host=$((WATTLEASE_RANK == 0))"
+    )
+    # Restarted workers otherwise find their predecessors' addresses in torchrun's store.
+    env = spec.env | {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
+    return replace(spec, command=("sh", "-c", f"exec {torchrun} {shlex.join(program)}"), env=env)
 
 
 def undisturbed_ddp(yard: Yard, steps: int) -> str:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from tests.runner import examples
 from tests.runner.harness import eventually, snapshot
@@ -82,6 +83,41 @@ def test_ddp_outlasts_its_timeout_in_an_event_and_is_moved_bit_for_bit(yard, box
     until(box, "job", 300, state="done")
     assert "resumed at step" in output(box)
     assert examples.weights(output(box)) == examples.undisturbed_ddp(yard, 2000)
+
+
+DIES_IN_ITS_SECOND_SAVE = """
+import os, runpy, torch
+from pathlib import Path
+real_save, results = torch.save, Path("{results}")
+def save(state, path):
+    assert not os.listdir(path.parent) or (results / "found torn files").touch()
+    path.write_text("torn")
+    if os.environ["WATTLEASE_RANK"] == "0" and (results / "die").exists():
+        (results / "die").unlink()
+        os.kill(os.getpid(), 9)
+    real_save(state, path)
+torch.save = save
+runpy.run_path("{program}", run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+def test_ddp_under_torchrun_ends_the_same_though_a_worker_dies_in_mid_save(yard, box, servers):
+    spec = examples.ddp(yard, steps=1500)
+    python, program, *options = spec.command
+    script = yard.folder / "dies.py"
+    script.write_text(DIES_IN_ITS_SECOND_SAVE.format(results=yard.results, program=program))
+    spec = replace(spec, command=(python, str(script), *options), servers=servers)
+    box.client.submit_job("job", examples.with_restarts(spec))
+    until(box, "job", state="running")
+    eventually(lambda: "step 100 " in output(box), 120)
+    box.client.checkpoint_job("job")
+    eventually(lambda: box.client.job("job").checkpoint, 60)
+    (yard.results / "die").touch()
+    box.client.move_job("job")
+    until(box, "job", 400, state="done")
+    assert not any(yard.results.iterdir())
+    assert examples.weights(output(box)) == examples.undisturbed_ddp(yard, 1500)
 
 
 def test_a_gang_outlives_its_agents_and_is_checkpointed_by_the_next_ones(yard, box):

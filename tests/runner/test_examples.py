@@ -81,13 +81,7 @@ def test_ddp_dies_if_a_rank_is_frozen_instead(yard):
 
 
 def test_ddp_under_torchrun_ends_the_same_though_a_worker_crashes_before_and_after_a_move(yard):
-    spec = replace(examples.ddp(yard, steps=600), servers=1)
-    python, *program = spec.command
-    torchrun = (python, "-m", "torch.distributed.run", "--nproc-per-node=2", "--max-restarts=3")
-    meeting = ("--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1")
-    # Restarted workers otherwise find their predecessors' addresses in torchrun's store.
-    env = spec.env | {"TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1"}
-    spec = replace(spec, command=(*torchrun, *meeting, *program), env=env)
+    spec = examples.with_restarts(replace(examples.ddp(yard, steps=600), servers=1))
 
     def crash_after_a_checkpoint(runner, name, number):
         eventually(lambda: scan(runner).progress_s > 0.5, 120)

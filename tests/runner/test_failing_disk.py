@@ -33,9 +33,9 @@ def dead(disk):
 
 
 @contextmanager
-def hung(disk):
+def hung(disk, token=9):
     """That read waits, since nobody writes to the pipe."""
-    os.mkfifo(record := disk / "active/9")
+    os.mkfifo(record := disk / f"active/{token}")
     with open(record, "r+b", buffering=0):
         try:
             yield
