@@ -38,6 +38,11 @@ def look(pid: int) -> Process | None:
     return Process(pid, int(fields[19]), int(fields[1]), int(fields[3]), fields[0].decode(), name)
 
 
+def cpu_ticks(pid: int) -> int:
+    """The CPU time that it has used, in user mode and in the kernel."""
+    return sum(map(int, _read(f"/proc/{pid}/stat").rpartition(b") ")[2].split()[11:13]))
+
+
 def look_again(pid: int, started: int) -> Process | None:
     process = look(pid)
     return process if process is not None and process.started == started else None

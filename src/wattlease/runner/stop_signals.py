@@ -8,7 +8,8 @@ enough: a parent that is woken from `wait` looks at its children before it looks
 import signal
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from wattlease.runner import procfs
 from wattlease.runner.procfs import Process
@@ -18,6 +19,8 @@ PATIENCE_S = 0.02
 """The longest that one call waits for parents. They need a core to stop, which takes a few ticks
 of the scheduler on a busy server. The caller tries again for the rest."""
 LOOK_S = 0.0002
+MOMENT_S = 0.25
+"""The longest that `stopped` waits for them all. It is far under any job's longest stall."""
 
 Send = Callable[[Process, signal.Signals], None]
 
@@ -46,11 +49,27 @@ def stop(processes: list[Process], send: Send = _send) -> bool:
 def resume(processes: list[Process], send: Send = _send) -> None:
     """SIGCONT takes effect as it is sent, so it is enough to send the children's first."""
     known = {process.pid for process in processes}
-    roots, _ = _tree(processes)
-    parents_first = roots + procfs.descendants((root.pid for root in roots), processes)
-    for process in reversed(parents_first):
+    for process in reversed(_parents_first(processes)):
         _resume_strangers(process, known)
         send(process, signal.SIGCONT)
+
+
+@contextmanager
+def stopped(processes: list[Process]) -> Iterator[None]:
+    """Hold them still for a moment. Those that somebody else has stopped are left so."""
+    awake = [process for process in processes if not procfs.is_stopping(process.pid)]
+    deadline = clock.now() + MOMENT_S
+    try:
+        while not (stop(awake) and all(map(_cannot_look, awake))) and clock.now() < deadline:
+            time.sleep(LOOK_S)
+        yield
+    finally:
+        procfs.send(reversed(_parents_first(awake)), signal.SIGCONT)
+
+
+def _parents_first(processes: list[Process]) -> list[Process]:
+    roots, _ = _tree(processes)
+    return roots + procfs.descendants((root.pid for root in roots), processes)
 
 
 def _resume_strangers(parent: Process, known: set[int]) -> None:

@@ -29,6 +29,10 @@ def expects(pid: int, number: signal.Signals) -> bool:
     return bool((caught | awaited) >> (number - 1) & 1)
 
 
+def ignores(pid: int, number: signal.Signals) -> bool:
+    return bool(int(procfs.status(pid).get("SigIgn", ["0"])[0], 16) >> (number - 1) & 1)
+
+
 def is_shell(pid: int) -> bool:
     with suppress(OSError):
         return Path(f"/proc/{pid}/exe").readlink().name.removesuffix(" (deleted)") in SHELLS
