@@ -11,7 +11,7 @@ from tests.runner.harness import eventually, exit_code, fails_its_check, refusal
 from tests.runner.test_habits import MATURE, job, kept, starts, tell
 from wattlease.model.jobs import Shard
 from wattlease.runner.check import DONE, NONE, parse
-from wattlease.runner.exit_mode import LEVEL_ORDERS
+from wattlease.runner.rehearsal import LEVEL_ORDERS
 
 STEP = "cat state || echo none"
 DUMPS_BY_ITSELF = """
@@ -183,7 +183,8 @@ def test_only_independent_ranks_may_be_at_different_numbers(yard, independent):
 
 def test_a_gang_with_a_finished_rank_saves_if_the_check_calls_that_rank_done(yard):
     body = "listen(); rank and (save('done'), print('ready', os.getpid()), sys.exit())"
-    gang = yard.launch_gang(job(yard, f"{body}; wait(); save()", files=("*",), servers=2))
+    spec = job(yard, f"{body}; wait(); save()", files=("*",), servers=2, independent=True)
+    gang = yard.launch_gang(spec)
     assert all(starts(runner, 1) for runner in gang)
     eventually(lambda: not Path("/proc", gang[1].log(1).split()[1]).exists())
     gang[0].save(1, hold=False)

@@ -21,6 +21,7 @@ from wattlease.model.tasks import (
     Stop,
     Stopped,
     TenantsSet,
+    WantsSave,
 )
 
 NOT_HELD = "the job has gone on from this checkpoint"
@@ -106,8 +107,12 @@ class RankLifecycle:
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
-        if rank is not None and rank.exit_code is None and self._runner.lacks_room():
-            return *replies, LacksRoom(rank.token)
+        if rank is None or rank.exit_code is not None:
+            return replies
+        if rank.wants_save:
+            replies = *replies, WantsSave(rank.token)
+        if rank.unmovable or self._runner.lacks_room():
+            return *replies, LacksRoom(rank.token, rank.unmovable[:MAX_CAUSE])
         return replies
 
     def poll(self) -> None:
@@ -288,7 +293,7 @@ class RankLifecycle:
 
     def _end_save(self, saved: Saved) -> None:
         if rank := self._runner.scan():  # The last look was before the rank's answer.
-            saved = replace(saved, rehearsal=rank.rehearsal)
+            saved = replace(saved, rehearsal=rank.rehearsal, went_back=rank.went_back[:MAX_CAUSE])
         self._saved, self._save = saved, None
         self.replies.append(saved)
         self._drop_upload()

@@ -55,6 +55,12 @@ class RankStatus:
     """What orders to save have shown of an unmodified program."""
     hopeless: bool = False
     """The job's description is at fault, so it would fail on any server."""
+    unmovable: str = ""
+    """Why no promise may rest on telling an unmodified program to save just now."""
+    went_back: str = ""
+    """Why it lost work when it was last told, if it did."""
+    wants_save: bool = False
+    """It has finished ahead of its gang, and no checkpoint says so yet."""
 
     def __post_init__(self) -> None:
         if max(abs(self.progress_s), abs(self.saved_progress_s)) > MAX_PROGRESS_S:

@@ -24,6 +24,7 @@ KEPT_FINISHED_JOBS = 20_000
 KEPT_FINISHED_SPEC_BYTES = 16 << 20
 BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
+WENT_BACK_FROM_FORMAT = 6
 SAME_DUMP_FROM_FORMAT = 6
 
 
@@ -177,6 +178,8 @@ class JobBook:
                 self._audit(record, "checkpoint asked", job.id)
             case entries.SavesFailing(token=job.token), "running" | "leaving":
                 job.saves_fail = True
+            case entries.WentBack(token=job.token), "running" | "leaving" | "stopping":
+                self._note_loss(job, change.why, record)
             case entries.Rehearsed(token=job.token), "running" | "leaving" | "stopping":
                 job.rehearsal = "passed" if change.passed and not job.is_never_told else "failed"
                 if job.state == "leaving" and job.is_never_told:
@@ -258,7 +261,13 @@ class JobBook:
         if stopping.inferred and job.checkpoint:
             job.kept_until = record.at + KEPT_FOR
         job.restarts += job.then == "queued"
+        if job.then == "queued" and job.why not in ("moved", "parked"):
+            self._note_loss(job, job.note or f"its instance was {job.why}", record)
         self._enter(job, "stopping")
+
+    def _note_loss(self, job: JobRecord, why: str, record: entries.Record) -> None:
+        if record.format >= WENT_BACK_FROM_FORMAT:
+            job.went_back, job.went_back_at = why, record.at
 
     def _enter(self, job: JobRecord, state: JobState) -> None:
         self.job_counts[job.state] -= 1

@@ -84,6 +84,12 @@ class Rank(Struct, gc=False):
     former_for_s: float = 0.0
     """For how much longer it also runs in the slices that it had before the last shift."""
 
+    unmovable: str = ""
+    """Why no promise may rest on stopping it at a checkpoint just now."""
+    went_back: str = ""
+    """Why it lost work when it was last told to save, if it did."""
+    wants_save: bool = False
+
 
 class LocalCheckpoint(Struct, frozen=True):
     """A rank's checkpoint files, complete on the local disk."""

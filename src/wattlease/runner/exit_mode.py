@@ -14,32 +14,32 @@ from pathlib import Path, PurePath
 from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.job.mailbox import say
 from wattlease.job.stuck_saves import STUCK_VARIABLE
-from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, Rehearsal, signal_named
-from wattlease.model.tasks import Start
+from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, signal_named
+from wattlease.model.tasks import WANTS_SAVE_FROM_FORMAT, Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
 from wattlease.runner.dump_copier import DumpCopier, UnfitCopyError
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
+from wattlease.runner.handlers import HandlerWatch
 from wattlease.runner.kept_files import KeptFiles
+from wattlease.runner.memory import CHECK_VARIABLE
 from wattlease.runner.own_dumps import DumpWatch
+from wattlease.runner.rehearsal import Notes, Verdict
 from wattlease.runner.room import declared_bytes
 from wattlease.runner.telling import DEADLINE_S, LOOK_S, Telling, remove_stop_file
-from wattlease.runner.unmodified import AwakeClock, ProcessTree, expects, is_shell
+from wattlease.runner.unmodified import AwakeClock, ProcessTree, is_shell
 
 HERE = Path()
 """The working folder, even if its path has come to mean another."""
 STARTING_S = REHEARSAL_S / 2
 """A program that is this young may have no handler yet, and no new work to save."""
-PROVING_ORDERS = 2
-"""So many orders must bring new progress, since one may meet a program's very first dump."""
 MOMENT_PATIENCE_S = 2 * REHEARSAL_S
 """How long a rehearsal waits for a moment between two dumps. Then the last dump is copied."""
-LEVEL_ORDERS = 4
-"""A program may have just saved by itself when it is told. So one that has passed its rehearsal is
-given up only after this many orders in a row with nothing new, and one more for each good one."""
 FORKING_S = 0.3
 """A script that is this young may be about to start its program."""
 REORDER_S = 8.0
 """A failed save is ordered again after 3 s, or by a new leader about 5 s after the old one died."""
+DEAF, REFUSED = 1, 2
+"""What a rank has against an order: its signal would not be heard, or it cannot save at all."""
 
 
 class ExitMode:
@@ -54,7 +54,7 @@ class ExitMode:
         self._member = GangMember(environment | as_keeper, 0.0)
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
-        self._read = Check(rule.check, environment, self._clock).read
+        self._read = Check(rule.check, environment | {CHECK_VARIABLE: "1"}, self._clock).read
         self._copier = DumpCopier(self._files, self._read, self._member, start, self._clock)
         self._program = ProcessTree((), environment, self._clock)
         self._floor = NONE
@@ -67,8 +67,15 @@ class ExitMode:
         """Those that had handlers when an order last brought progress."""
         self._too_few: set[str] | None = None
         """Those that had handlers, if the last order came too soon to show anything."""
-        self._fruitful = self._level = 0
-        """How many orders have brought this instance new progress, and how many since have not."""
+        notes = Notes.take_from(HERE)
+        self._verdict = Verdict(self._member, start.rehearsal, notes.lapse_s)
+        self._handlers = HandlerWatch(self._signal, self._clock, start.rehearsal == "passed")
+        self._handlers.needless.update(notes.needless)
+        self._has_listened = False
+        """This run of the program has been seen with its handler, once it was past its start."""
+        self._began_done = False
+        self._done_in = 0
+        """The last checkpoint that it has handed over since its check has printed done."""
         self._last_exit = 0
         """The order at which the program was last stopped, if its files were handed over."""
         self._saved_after_s = 0.0
@@ -76,15 +83,13 @@ class ExitMode:
         self._dumps = self._watch_dumps()
         self._ordered = (0, 0.0)
         """The last order that looked for a moment between dumps, and when it began to."""
-        self._note(start.rehearsal)
 
     def run(self) -> int:
         """Run the program, and again after each checkpoint, until it really ends."""
         if refusal := self._begin():
             return refusal
         while not (code := self._poll()):
-            if code is None and self._rehearsal == "due" and self._rule.can_be_told:
-                self._dumps.look()
+            self._watch(running=code is None)
             proposal = self._member.agree(extra=code is None)
             if not proposal.extra:
                 if (code := self._conclude()) == 0:
@@ -98,6 +103,53 @@ class ExitMode:
         if code != KEEPER_LOST:
             self._store_last_exit()
         return code
+
+    @property
+    def _tells(self) -> bool:
+        return self._rule.can_be_told and self._verdict.outcome != "failed"
+
+    @property
+    def _confers(self) -> bool:
+        """No rank is of 0.5.0, which would not follow the others to a newer meeting."""
+        return self._member.confers or self._start.spec.servers == 1
+
+    def _watch(self, running: bool) -> None:
+        """Follow the program between orders, and let the leader know what it must act on."""
+        status, verdict = self._member.status, self._verdict
+        if not (running and self._tells):
+            status = replace(status, unmovable="")
+        else:
+            if verdict.outcome == "due" or verdict.lapse_s:
+                self._dumps.look(verdict.lapse_s * (verdict.outcome != "due"))
+            if self._handlers.is_due():
+                status = replace(status, unmovable=self._why_unmovable())
+        if (status := replace(status, wants_save=self._wants_save())) != self._member.status:
+            self._member.status = status
+            self._member.report(waiting=False)
+
+    def _why_unmovable(self) -> str:
+        why = self._handlers.objection(self._program)
+        self._has_listened |= not (why or self._is_starting())
+        if not why:
+            return "its own dumps have paused, so it is rehearsed again" * self._has_lapsed()
+        # The leader answers with an order to save, which must not meet each load at its end.
+        loading = self._verdict.outcome == "passed" and not self._has_listened
+        return "" if loading or self._is_starting() else why
+
+    def _has_lapsed(self) -> bool:
+        """Whether the dumps have ceased that may have passed for saves at its rehearsal."""
+        verdict, dumps = self._verdict, self._dumps
+        loading = self._is_starting() and not dumps.rhythm.dumps_s
+        in_doubt = verdict.outcome == "passed" and self._launched_at > NONE and self._confers
+        return in_doubt and 0 < verdict.lapse_s < dumps.quiet_s and not loading
+
+    def _wants_save(self) -> bool:
+        """Until a checkpoint says that this rank is done, another's failure would run it again."""
+        finished = self._left is not None and self._left.progress == DONE
+        if not (finished and self._rule.independent) or self._began_done:
+            return False
+        logged = 0 < self._done_in <= self._member.mailbox.read_orders().acknowledged
+        return not (logged or 0 < self._start.format < WANTS_SAVE_FROM_FORMAT)
 
     def _poll(self) -> int | None:
         """The exit code of a program that was not told. If its check prints done, that is 0."""
@@ -166,7 +218,7 @@ class ExitMode:
             say(f"its check {reading}")
             return CHECK_FAILED if reading.ran else CANNOT_START
         if restored:
-            self._floor = reading.progress
+            self._floor, self._began_done = reading.progress, reading.progress == DONE
             self._go_on(reading, gang_has_state=True)
         elif reading.progress > NONE:
             return self._fail_for_good(
@@ -195,23 +247,23 @@ class ExitMode:
         read = partial(self._read, HERE)
         return DumpWatch(self._files, read, self._clock, self._launched_at, self._saved_after_s)
 
-    def _note(self, rehearsal: Rehearsal) -> None:
-        self._rehearsal = rehearsal
-        self._member.status = replace(self._member.status, rehearsal=rehearsal)
-
     def _answer(self, number: int) -> int:
         """Gives the rank's exit code, if it fails here.
 
         Whatever can be known to fail is refused first, while no rank has been stopped.
         """
-        member, cause, ready = self._member, "", False
-        tells = self._rule.can_be_told and self._rehearsal != "failed"
+        member, tells, ready = self._member, self._tells, False
         try:
             self._require_savable(number)
-            ready = not tells or self._is_ready()
+            at_work = not self._is_starting() or len(self._dumps.rhythm.dumps_s) > 1
+            cause = self._handlers.objection(self._program) if tells and at_work else ""
+            ready, hindrance = not tells or self._is_ready(), DEAF * bool(cause)
         except Exception as error:  # No error of ours may cost the program its life.
-            cause = str(error) or repr(error)
-        if member.on_any_rank(bool(cause)):
+            cause, hindrance = str(error) or repr(error), REFUSED
+        wish = member.agree(extra=hindrance)
+        if wish.extra == DEAF and self._confers and not wish.hold and self._has_new_dump():
+            self._hand_over(None)
+        elif wish.extra:
             member.fail(number, cause)
         elif member.on_any_rank(not ready):
             self._clock.sleep()
@@ -223,10 +275,14 @@ class ExitMode:
             self._hand_over(None)
         return 0
 
+    def _has_new_dump(self) -> bool:
+        reading = self._read(HERE)
+        return self._member.on_any_rank(reading.is_number and reading.progress > self._floor)
+
     def _is_between_dumps(self) -> bool:
         """An order must bring progress on every rank, so one that is between dumps is enough."""
         member, rhythm = self._member, self._dumps.rhythm
-        rehearsing = self._rehearsal == "due" and self._program.poll() is None
+        rehearsing = self._verdict.outcome == "due" and self._program.poll() is None
         dumps, clear = rehearsing and bool(rhythm.dumps_s), self._dumps.is_clear()
         if member.on_any_rank(dumps):
             return member.on_any_rank(dumps and clear)
@@ -244,26 +300,24 @@ class ExitMode:
         self._member.discard_checkpoints(before=number)
         if self._program.poll() is not None and self._read(HERE).progress != DONE:
             raise ValueError("a rank has ended, and its check does not print done")
-        # Until it has written its files, only its description says how large they are.
-        self._files.check(declared_bytes(self._start.spec) if self._floor == NONE else 0)
+        # Its state may have grown since it last wrote it. Only its description says how far.
+        self._files.check(declared_bytes(self._start.spec) if self._tells else 0)
 
     def _is_starting(self) -> bool:
         return self._program.age_s < STARTING_S + self._start.spec.pause_s
 
     def _is_ready(self) -> bool:
-        """Until the program has set its handler, the signal would kill it."""
+        """False while a program that is starting has yet to set its handler."""
         program, starting = self._program, self._is_starting()
         if program.poll() is not None:
             return True
         folder = Path(self._rule.stop_file or ".").parent
         if not os.access(folder, os.W_OK | os.X_OK):
             raise ValueError(f"the stop file cannot be made in {str(folder)!r}")
-        if self._signal is not None and not expects(program.pid, self._signal):
-            if not starting:
-                raise ValueError(f"the program has no handler for {self._rule.signal}")
-            return False
         if not starting:
             return True
+        if self._handlers.objection(program, starting):
+            return False
         listeners = program.listeners(self._signal)
         if self._too_few is not None and listeners <= self._too_few:
             return False
@@ -272,23 +326,21 @@ class ExitMode:
         return not forking and self._listeners <= listeners
 
     def _stop_and_save(self, number: int) -> int:
-        member, rule, read = self._member, self._rule, partial(self._read, HERE)
-        pause_s, starting = self._start.spec.pause_s, member.on_any_rank(self._is_starting())
-        telling = Telling(rule, pause_s, self._program, member, read, self._floor, self._clock)
-        cause = "" if telling.found.ran else f"its check {telling.found}"
-        if telling.running and telling.before == DONE:
-            cause = "its check prints done, so it is left to end"
-        if member.on_any_rank(bool(cause)) or not member.on_any_rank(telling.running):
-            member.fail(number, cause)
+        member, rule = self._member, self._rule
+        starting = member.on_any_rank(self._is_starting())
+        lapsed = self._confers and member.on_any_rank(self._has_lapsed())
+        if (telling := self._tell(number)) is None:
             return 0
-        self._copier.prepare_for_order()
-        telling.tell()
+        told_at_s = self._program.age_s
         if not telling.await_first():
             self._outlast(telling)
+        stop_s = self._program.age_s - told_at_s
         telling.await_all()
         if lost := self._lost_folder():
             return lost
         reading = self._read_what_is_left()
+        if self._ends_in_step(reading.progress):
+            return self._end_together(reading)
         own_code = 0 if telling.cut_short else self._program.poll() or 0
         doubt = self._copier.stateless.doubt_of_exit(reading, own_code)
         if cause := objection(reading, self._floor, rule.independent, member) or doubt:
@@ -297,8 +349,10 @@ class ExitMode:
         if not member.on_any_rank(reading.progress != DONE):
             self._launch(())
             return 0
-        advanced = telling.brought_progress(reading)
-        self._weigh(telling, advanced, starting)
+        if telling.brought_progress(reading):
+            self._note_progress(telling, self._dumps.rhythm.lapse_s(told_at_s, stop_s), lapsed)
+        else:
+            self._note_nothing_new(telling, reading, starting, lapsed)
         has_state = member.on_any_rank(reading.is_number)
         self._hand_over(reading)
         self._last_exit = member.status.saved if member.status.saved >= number else 0
@@ -307,53 +361,100 @@ class ExitMode:
         self._go_on(reading, has_state)
         return 0
 
-    def _weigh(self, telling: Telling, advanced: bool, starting: bool) -> None:
+    def _tell(self, number: int) -> Telling | None:
+        """None if the order is refused after all, since the check can take minutes."""
+        member, program, read = self._member, self._program, partial(self._read, HERE)
+        telling = Telling(
+            self._rule,
+            self._start.spec.pause_s,
+            program,
+            self._handlers,
+            member,
+            read,
+            self._floor,
+            self._clock,
+        )
+        member.status = replace(member.status, went_back="")
+        self._copier.prepare_for_order()
+        ending = self._ends_in_step(telling.before)
+        if ending or (telling.running and telling.before == DONE):
+            cause = "its check prints done, so it is left to end" * (telling.before == DONE)
+        elif not telling.found.ran:
+            cause = f"its check {telling.found}"
+        else:
+            cause = self._handlers.objection(program)
+        if not member.on_any_rank(bool(cause)) and member.on_any_rank(telling.running):
+            cause = telling.tell()
+            if not cause or self._start.spec.servers > 1:  # Other ranks may have been told by now.
+                return telling
+            remove_stop_file(self._rule)
+        member.fail(number, cause)
+        return None
+
+    def _ends_in_step(self, progress: float) -> bool:
+        """Whether a rank of a gang in step has finished. No other can go on without it."""
+        in_step = self._member.confers and not self._rule.independent
+        return in_step and self._member.on_any_rank(progress == DONE)
+
+    def _end_together(self, reading: CheckResult) -> int:
+        """As if it had not been told: all its ranks are done, or else all go back."""
+        if reading.progress != DONE and (code := self._program.poll()):
+            say(f"another rank is done, but this one exited with {code}, and its check {reading}")
+            return code
+        self._launch(())
+        return 0
+
+    def _note_progress(self, telling: Telling, lapse_s: int, lapsed: bool) -> None:
+        self._listeners, self._too_few = telling.listeners, None
+        self._saved_after_s = self._program.age_s
+        self._handlers.note_progress()
+        agreed_s = self._member.agree(extra=lapse_s).extra if self._confers else 0
+        self._verdict.after_progress(agreed_s, lapsed)
+
+    def _note_nothing_new(
+        self, telling: Telling, reading: CheckResult, starting: bool, lapsed: bool
+    ) -> None:
         """Whether the job is to be told again. It has ended by now, so this saves no work."""
-        if advanced:
-            self._listeners, self._too_few = telling.listeners, None
-            self._fruitful, self._level = self._fruitful + 1, 0
-            self._saved_after_s = self._program.age_s
-        elif telling.cut_short or (self._rehearsal == "due" and not starting):
-            self._give_up_telling()
-        elif self._rehearsal == "due":
+        if telling.running and reading.progress <= telling.before:
+            loss = (
+                f"it was told to save and exited with {self._program.poll()}, but its check "
+                f"{reading} as it did before, so any work since then is done again"
+            )
+            say(loss)
+            self._member.status = replace(self._member.status, went_back=loss)
+        if telling.cut_short:
+            self._verdict.give_up()
+        else:
+            self._verdict.after_nothing_new(starting, lapsed)
+        if self._verdict.outcome == "due":
             self._too_few = telling.listeners
-        elif not starting:
-            self._level += 1
-            # A promise may rest on its leaving, so an order to hold is never the last straw.
-            if not self._member.agree().hold and self._level >= LEVEL_ORDERS + self._fruitful:
-                self._give_up_telling()
 
     def _outlast(self, telling: Telling) -> None:
         """It has not heard the order, and runs on. Should it still obey, the check decides."""
-        self._give_up_telling()
+        self._verdict.give_up()
         while not telling.has_any_ended():
             self._hand_over(None)
             self._clock.sleep()
         telling.renew_deadline()
 
-    def _give_up_telling(self) -> None:
-        if self._rehearsal != "failed":
-            say("the order to save brought no new progress, so the job is never told again")
-        self._note("failed")
-
     def _hand_over(self, stopped_at: CheckResult | None) -> None:
         """Answer the orders that stand. With no reading, the program runs on meanwhile."""
         if (proposal := self._member.agree()).save:
             self._member.attend(proposal, partial(self._copy, stopped_at), self._copier.work_s)
+            self._done_in = self._member.status.saved * (self._floor == DONE)
 
     def _copy(self, stopped_at: CheckResult | None, folder: Path) -> None:
-        member = self._member
-        proven = self._fruitful or self._rehearsal == "passed"
-        if member.agree().hold and not (stopped_at and proven and self._rehearsal != "failed"):
+        verdict, wish = self._verdict, self._member.agree()
+        if wish.hold and not (stopped_at and verdict.allows_a_move):
             raise SaveRefusedError("no order to save has brought new progress, so it cannot move")
         try:
             reading = self._copier.copy(folder, self._floor, stopped_at)
         except UnfitCopyError:
-            if stopped_at and self._rehearsal == "due":
-                self._note("failed")
+            if stopped_at:
+                verdict.after_copy(fit=False)
             raise
-        if self._fruitful >= PROVING_ORDERS and self._rehearsal == "due":
-            self._note("passed")
+        Notes(verdict.lapse_s, tuple(sorted(self._handlers.needless))).leave_in(folder)
+        verdict.after_copy(fit=True)
         self._floor = reading.progress
 
     def _store_last_exit(self) -> None:

@@ -5,6 +5,7 @@ whether or not its program has one. So the processes behind it are watched as we
 See journal/who-hears-the-signal.md.
 """
 
+import os
 import signal
 import time
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ LAUNCHERS = (
 """These never save anything themselves. They pass a signal on to their children, or end them."""
 LOOK_S = 0.5
 LOOK_REST = 100
-"""After a look, wait this many times as long as it took, since it reads the whole process table."""
+"""After a look, wait this many times as long as it took, since a job may have many threads."""
 TRIAL_WAIT = 10
 """A helper, such as one that unpacks the input, may have had a handler that the job does not need.
 So a job that has never saved is tried once that has been gone for this many times as long as it
@@ -58,7 +59,7 @@ class HandlerWatch:
         if self._number is None or program.poll() is not None:
             return ""
         began_s = time.process_time()
-        why = self._judge(program.pid, program.processes(), self._number, starting)
+        why = self._judge(program.pid, procfs.own_descendants(), self._number, starting)
         rest_s = max(LOOK_S, LOOK_REST * (time.process_time() - began_s))
         self._next_look_s = self._clock.now_s + rest_s
         return why
@@ -67,11 +68,11 @@ class HandlerWatch:
         """Send the signal, or say why not. No handler can change between the look and that."""
         if self._number is None or program.poll() is not None:
             return ""
-        processes = program.processes()
+        processes = procfs.own_descendants()
         # A launcher never drops its handler, and would print a line when it is continued.
         with stop_signals.stopped([each for each in processes if not _is_launcher(each)]):
             if not (why := self._judge(program.pid, processes, self._number, starting=False)):
-                procfs.send((each for each in processes if each.pid == program.pid), self._number)
+                os.kill(program.pid, self._number)
         return why
 
     def note_progress(self) -> None:
@@ -84,7 +85,7 @@ class HandlerWatch:
     ) -> str:
         self._follow(processes, number)
         name, now_s = number.name.removeprefix("SIG"), self._clock.now_s
-        if not all(_hears(x, processes, number, starting) for x in processes if x.pid == first):
+        if (process := procfs.look(first)) and not _hears(process, processes, number, starting):
             return f"the program has no handler for {name}"
         for each in self._missed:
             if self._proven or now_s - each.last_s < TRIAL_WAIT * (each.last_s - each.first_s):
@@ -131,7 +132,7 @@ def _is_launcher(process: Process) -> bool:
 
 
 def _hears(process: Process, table: list[Process], number: signal.Signals, starting: bool) -> bool:
-    """While a launcher is `starting`, those of its children that have no handler may yet set one."""
+    """While a launcher is `starting`, a child of its that has no handler may yet set one."""
     if not expects(process.pid, number) or not _is_launcher(process):
         return expects(process.pid, number)
     children = (x for x in table if x.parent == process.pid and not ignores(x.pid, number))

@@ -111,6 +111,9 @@ class Instance:
             rehearsal=status.rehearsal,
             hopeless=status.hopeless,
             awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
+            unmovable=status.unmovable,
+            went_back=status.went_back,
+            wants_save=status.wants_save,
         )
 
     def look_in_memory(self, last: Rank) -> Rank:

@@ -5,6 +5,7 @@ See journal/rehearsal-between-dumps.md.
 """
 
 from collections.abc import Callable
+from math import ceil
 from typing import NamedTuple
 
 from wattlease.model.jobs import REHEARSAL_S
@@ -16,6 +17,10 @@ QUICK_GAP_S = 2.0
 """Dumps that are closer together cannot be timed from outside, and leave little to lose."""
 NEAR = 0.4
 """A dump counts as due from this share of its gap before its time, until as long after it."""
+STOPS_IN_A_GAP = 3
+"""Dumps that are fewer of the program's stops apart can pass for its saves."""
+LAPSE = 5
+"""Dumps have ceased once none has come for this many of their gaps. A cap slows them less."""
 LOOK_S = 0.25
 LOOK_REST = 4
 """After a look, wait this many times as long as it took, since a check may read every byte."""
@@ -32,11 +37,22 @@ class Rhythm(NamedTuple):
     def with_dump(self, age_s: float) -> "Rhythm":
         return self._replace(dumps_s=(*self.dumps_s[-1:], age_s))
 
+    def _gap_and_since_s(self, age_s: float) -> tuple[float, float]:
+        before_s, last_s = (0.0, 0.0, *self.dumps_s)[-2:]
+        return last_s - before_s if self.dumps_s else self.earlier_run_s, age_s - last_s
+
+    def lapse_s(self, age_s: float, stop_s: float) -> int:
+        """For an order at this age that took `stop_s`: 0 if its progress was surely its own.
+
+        Otherwise, how long a pause in the dumps would show that they have ceased.
+        """
+        longest_s = max(QUICK_GAP_S, STOPS_IN_A_GAP * stop_s)
+        quick = self.dumps_s and max(self._gap_and_since_s(age_s)) < longest_s
+        return ceil(LAPSE * max(QUICK_GAP_S, *self._gap_and_since_s(age_s))) if quick else 0
+
     def is_clear(self, age_s: float) -> bool:
         """Whether an order at this age would find new work to save, and no dump about to come."""
-        before_s, last_s = (0.0, 0.0, *self.dumps_s)[-2:]
-        gap_s = last_s - before_s if self.dumps_s else self.earlier_run_s
-        since_s = age_s - last_s
+        gap_s, since_s = self._gap_and_since_s(age_s)
         if gap_s < QUICK_GAP_S or since_s > (1 + NEAR) * gap_s:
             return True
         if not self.dumps_s:
@@ -60,7 +76,7 @@ class DumpWatch:
         earlier_run_s: float,
     ) -> None:
         self._files, self._read, self._clock, self._progress = files, read, clock, progress
-        self._began_s = clock.now_s
+        self._began_s = self._looked_s = clock.now_s
         self._next_look_s = clock.now_s + LOOK_S
         self._stamps: object = {}
         self.rhythm = Rhythm(earlier_run_s)
@@ -68,7 +84,13 @@ class DumpWatch:
     def is_clear(self) -> bool:
         return self.rhythm.is_clear(self._clock.now_s - self._began_s)
 
-    def look(self) -> None:
+    @property
+    def quiet_s(self) -> float:
+        """At the last look: the time since its last dump, or since it was started."""
+        return self._looked_s - self._began_s - max(self.rhythm.dumps_s, default=0.0)
+
+    def look(self, lapse_s: float) -> None:
+        """With a `lapse_s`, it looks only often enough to see a pause of that length."""
         if (now_s := self._clock.now_s) < self._next_look_s:
             return
         try:
@@ -80,5 +102,5 @@ class DumpWatch:
             if reading.is_number and reading.progress > self._progress:
                 self._progress = reading.progress
                 self.rhythm = self.rhythm.with_dump(now_s - self._began_s)
-        took_s = self._clock.now_s - now_s
-        self._next_look_s = self._clock.now_s + max(LOOK_S, LOOK_REST * took_s)
+        self._looked_s, took_s = now_s, self._clock.now_s - now_s
+        self._next_look_s = self._clock.now_s + max(LOOK_S, lapse_s / LAPSE, LOOK_REST * took_s)

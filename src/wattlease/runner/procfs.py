@@ -69,6 +69,21 @@ def children(pid: int) -> list[int]:
     return [int(word) for word in _read(f"/proc/{pid}/task/{pid}/children").split()]
 
 
+def own_descendants() -> list[Process]:
+    """Parents first. It may miss one whose sibling is just ending, but reads no process table."""
+    if not os.path.exists("/proc/thread-self/children"):
+        return descendants([os.getpid()], everything())
+    found, parents = [], [os.getpid()]
+    for pid in parents:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            lists = (
+                _read(f"/proc/{pid}/task/{x}/children") for x in os.listdir(f"/proc/{pid}/task")
+            )
+            parents += (pids := [int(word) for words in lists for word in words.split()])
+            found += [process for process in map(look, pids) if process]
+    return found
+
+
 def thread_states(pid: int) -> list[str]:
     with suppress(FileNotFoundError, ProcessLookupError):
         lines = (_read(f"/proc/{pid}/task/{tid}/stat") for tid in os.listdir(f"/proc/{pid}/task"))

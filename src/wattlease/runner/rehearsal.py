@@ -63,7 +63,7 @@ class Verdict:
         return self.outcome == "passed" or (self.outcome == "due" and self._fruitful > 0)
 
     def after_progress(self, lapse_s: float, lapsed: bool) -> None:
-        """`lapse_s` is not 0 if a dump of its own was due. If they had `lapsed`, that settles it."""
+        """`lapse_s` is not 0 if a dump of its own was due. `lapsed`: its dumps had ceased."""
         self._fruitful, self._level = self._fruitful + 1, 0
         if lapsed:
             self.lapse_s = lapse_s

@@ -19,8 +19,8 @@ PATIENCE_S = 0.02
 """The longest that one call waits for parents. They need a core to stop, which takes a few ticks
 of the scheduler on a busy server. The caller tries again for the rest."""
 LOOK_S = 0.0002
-MOMENT_S = 0.25
-"""The longest that `stopped` waits for them all. It is far under any job's longest stall."""
+MOMENT_S = 0.05
+"""The longest that `stopped` waits for them all. It is under any job's longest stall."""
 
 Send = Callable[[Process, signal.Signals], None]
 

@@ -12,6 +12,7 @@ from wattlease.job.attendance import GangMember
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint, signal_named
 from wattlease.runner.check import DONE, CheckResult, objection
+from wattlease.runner.handlers import HandlerWatch
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, is_shell
 
 DEADLINE_S = 600.0
@@ -28,6 +29,7 @@ class Telling:
         rule: ExitCheckpoint,
         pause_s: float,
         program: ProcessTree,
+        handlers: HandlerWatch,
         gang: GangMember,
         read: Callable[[], CheckResult],
         floor: float,
@@ -36,6 +38,9 @@ class Telling:
         """Only looks. `read` runs the check on the working folder."""
         self._rule, self._pause_s, self._program, self._gang = rule, pause_s, program, gang
         self._read, self._floor, self._clock = read, floor, clock
+        self._handlers = handlers
+        self._owed = False
+        """The other ranks have been told, and this one's program had no handler at that moment."""
         self._signal = signal_named(rule.signal) if rule.signal else None
         self.found = read()
         self.before = max(self.found.progress, floor)
@@ -48,10 +53,11 @@ class Telling:
         self._finished = None if self.running else True
         self._may_be_missed = bool(self._signal and not self.listeners and is_shell(program.pid))
 
-    def tell(self) -> None:
+    def tell(self) -> str:
+        """Gives why the signal was not sent, if it was not."""
         self._keep_stop_file()
-        if self._signal and self._program.poll() is None:
-            os.kill(self._program.pid, self._signal)
+        self._owed = bool(why := self._handlers.send(self._program))
+        return why
 
     def has_any_ended(self) -> bool:
         """A rank that has finished waits for no resume, so it is no reason to hurry the others."""
@@ -81,6 +87,9 @@ class Telling:
             working = gang.on_any_rank(program.poll() is None)
             if gang.on_any_rank(self._is_late()) or (not working and self._has_saved()):
                 self.cut_short = working
+                if self._owed and program.poll() is None:  # It has disobeyed no order.
+                    self._clock.sleep()
+                    continue
                 if names := ", ".join(each.name for each in program.processes()):
                     say(f"{names} did not end when the program was told to save, and is killed")
                 program.kill()
@@ -117,7 +126,10 @@ class Telling:
     def _remind(self) -> None:
         """A wrapper that had yet to start its program had nobody to pass the signal on to."""
         self._keep_stop_file()
-        if self._may_be_missed and self._clock.now_s > self._looked_s + LOOK_S:
+        if self._owed:
+            if self._handlers.is_due() and not self._handlers.objection(self._program):
+                self.tell()
+        elif self._may_be_missed and self._clock.now_s > self._looked_s + LOOK_S:
             self._looked_s = self._clock.now_s
             if self._program.listeners(self._signal):
                 self._may_be_missed = False  # Many programs abort at a second signal.

@@ -19,14 +19,14 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.ledger.entries import JobCheckpointed, JobStaying, Rehearsed, SavesFailing
+from wattlease.ledger.entries import JobCheckpointed, JobStaying, Rehearsed, SavesFailing, WentBack
 from wattlease.ledger.records import JobRecord
 from wattlease.model.copies import first_number
 from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
 from wattlease.model.site import Site
 from wattlease.model.succession import why_behind
-from wattlease.model.tasks import Release, Save, Saved
+from wattlease.model.tasks import LacksRoom, Release, Save, Saved
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -39,6 +39,9 @@ VOUCH_S = 2.0
 RETRY_S = 3.0
 LONGEST_RETRY_S = 60.0
 """Each try costs the job a write, so routine ones that keep failing come ever less often."""
+WORK_FOR_A_STOP = 3
+"""An unmodified program is stopped for each try, and must load again. So between routine tries it
+works for this many times as long as the last one took, but for `PATIENCE_S` at most."""
 PATIENCE_S = 600.0
 """How long a job may take to reach a safe point and write its files."""
 RESUME_PATIENCE_S = 60.0
@@ -118,7 +121,11 @@ class Checkpoints:
         self.attempts: dict[int, Attempt] = {}
         self._setbacks: dict[int, Setback] = {}
         self._leaving_since: dict[int, LeaseTime] = {}
+        self._hindered: dict[int, tuple[LeaseTime, str]] = {}
+        """By job: until when a server's word stands that it cannot leave, and why it cannot."""
         count = self.inventory.count
+        self._lossy_order = np.zeros(count, np.uint64)
+        self._wanted_at = np.full(count, LONG_AGO)
         self._not_before = np.full(count, LONG_AGO)
         self._routine_after = np.full(count, LONG_AGO)
         self._released_at = np.full(count, LONG_AGO)
@@ -187,8 +194,11 @@ class Checkpoints:
             self._begin_routine(snapshot, unfit, limited | restoring)
         self._ask(snapshot, parking)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
+        self._hindered = {number: x for number, x in self._hindered.items() if x[0] > now}
 
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
+        if saved.went_back:
+            self._note_loss(server, saved)
         if saved.rehearsal == "failed":
             self._note_rehearsal(server, saved)
         attempt = self.attempts.get(int(self.allocations.number[server]))
@@ -219,6 +229,14 @@ class Checkpoints:
         if job.checkpoint is None or self.copy_manager.copies(job) >= COPIES:
             self._release(job, [server], saved.number)
 
+    def _note_loss(self, server: int, saved: Saved) -> None:
+        """Once for each order, though every rank may answer it many times."""
+        job, head = self.allocations.job_on(server), self.allocations.head[server]
+        if job and self._lossy_order[head] != saved.number:
+            self._lossy_order[head] = saved.number
+            change = WentBack(job.number, saved.token, saved.went_back)
+            self.decisions.decide(change, change)
+
     def _note_rehearsal(self, server: int, saved: Saved) -> None:
         job = self.allocations.job_on(server)
         if job is None or job.token != saved.token or job.spec.on_exit is None:
@@ -227,9 +245,24 @@ class Checkpoints:
             change = Rehearsed(job.number, job.token, saved.rehearsal == "passed")
             self.decisions.decide(change, change)
 
-    def lacks_room(self, server: int, token: int) -> None:
+    def wants_save(self, server: int, token: int, now: LeaseTime) -> None:
+        """Each checkpoint stops the ranks that still work, so those that end together share one."""
+        job, head = self.allocations.job_on(server), self.allocations.head[server]
+        rested = self._wanted_at[head] < now - LONGEST_RETRY_S and not self._attempting[server]
+        if job and rested and (job.token, job.state) == (token, "running"):
+            self._wanted_at[head], self._requested_token[head] = now, token
+
+    def why_stays(self, job: JobRecord, now: LeaseTime) -> str:
+        until, why = self._hindered.get(job.number, (LONG_AGO, ""))
+        return why if now < until and job.number not in self.attempts else ""
+
+    def lacks_room(self, server: int, reply: LacksRoom, now: LeaseTime) -> None:
         """A save under way takes room itself, and will soon show whether there is enough."""
-        job = self.allocations.job_on(server)
+        job, token = self.allocations.job_on(server), reply.token
+        if job and job.token == token and job.spec.can_save:
+            why = reply.cause or "the disk has no room for its checkpoint"
+            until = now + self.inventory.site.timing.silent_s
+            self._hindered[job.number] = until, f"{why}, on {self.inventory.names[server]}"
         counted_on = self.allocations.traits_on(server).parkable
         counted_on &= not (self.allocations.left_alone[server] or self._attempting[server])
         if job and counted_on and (job.token, job.state) == (token, "running"):
@@ -416,6 +449,8 @@ class Checkpoints:
                 job, job.token, attempt.number, why, count=count, hold=attempt.hold
             )
             wait_s = min(rest_s * max(1, count - 1) ** 2, LONGEST_RETRY_S)
+            if job.spec.on_exit and not job.is_never_told:
+                wait_s = max(wait_s, min(WORK_FOR_A_STOP * (now - attempt.began), PATIENCE_S))
             self._routine_after[attempt.servers[0]] = now + wait_s
         self._let_go(attempt)
 

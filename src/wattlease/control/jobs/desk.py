@@ -92,7 +92,9 @@ class JobDesk:
             case tasks.Saved():
                 self.checkpoints.saved(server, reply, now)
             case tasks.LacksRoom():
-                self.checkpoints.lacks_room(server, reply.token)
+                self.checkpoints.lacks_room(server, reply, now)
+            case tasks.WantsSave():
+                self.checkpoints.wants_save(server, reply.token, now)
             case tasks.Failed():
                 self.instances.failures.hear(server, reply, now)
             case tasks.Stopped():

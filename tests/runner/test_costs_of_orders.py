@@ -1,0 +1,113 @@
+"""An order to save takes neither a job's memory nor its end, and no loss by one is silent."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import eventually, exit_code, job_python, refusal, scan, snapshot
+from tests.runner.test_habits import MATURE, job, kept, starts, tell
+from tests.runner.test_owners_check import SAVES_TWICE, STEP, rehearsed
+from wattlease.model.jobs import Shard
+
+DUMPS_UNTIL_CALM = """
+listen()
+def dump():
+    Path("draft").write_text(str(step)); os.rename("draft", "state")
+step = first = int(Path("state").read_text()) if os.path.exists("state") else 0
+last = None
+while step != last:
+    step += 1
+    time.sleep(0.05)
+    os.path.exists("calm") or dump()
+    step == first + 60 and print("ready", flush=True)
+    last = last or (step + 4 if told else None)
+"""
+
+
+def test_the_check_does_not_use_up_the_jobs_memory(yard):
+    loads = f"{job_python()} -c 'import time; state = b\"x\" * 90_000_000; time.sleep(2.5)'"
+    body = "state = b'x' * 50_000_000; listen(); save('big'); wait(); os.unlink('big'); save()"
+    spec = job(yard, body, check=f"[ -e big ] && {loads}; [ -e state ] && echo 1 || echo none")
+    runner = tell(yard, replace(spec, memory_gb=0.08), hold=True)
+    assert kept(runner) == "saved"
+
+
+def test_the_programs_own_memory_is_still_limited(yard):
+    spec = job(yard, "state = b'x' * 90_000_000; wait()")
+    [runner] = yard.launch_gang(replace(spec, memory_gb=0.08))
+    assert exit_code(runner) == 137 and "over its limit" in scan(runner).cause
+
+
+def test_a_program_that_has_saved_before_still_needs_room_for_its_declared_size(yard):
+    spec = replace(job(yard, "listen(); wait()", check=STEP), checkpoint_gb=1e6)
+    runner, start = yard.runner(), replace(yard.start(spec), shard=Shard(0, b"", ()))
+    Path(runner.restore_folder(start), "state").write_text("5")
+    runner.launch(start)
+    starts(runner, 1)
+    runner.save(1, hold=False)
+    assert "bytes free" in refusal(runner, 1) and starts(runner, 1)
+
+
+def test_an_order_that_brings_nothing_new_is_reported_as_a_loss(yard):
+    runner = rehearsed(yard, job(yard, SAVES_TWICE, check=STEP))
+    assert starts(runner, 3) and not scan(runner).went_back
+    runner.save(3, hold=False)
+    assert snapshot(runner, 3) and "prints 2 as it did before" in scan(runner).went_back
+    starts(runner, 4)
+    (yard.work() / "new").touch()
+    runner.save(4, hold=False)
+    assert snapshot(runner, 4) and not scan(runner).went_back
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("saves", [False, True], ids=["only dumps", "saves when told"])
+def test_a_pass_among_quick_dumps_is_tested_again_when_they_cease(yard, hasten, saves, servers):
+    hasten(MATURE)
+    spec = job(yard, DUMPS_UNTIL_CALM + "dump()" * saves, check=STEP, servers=servers)
+    gang = yard.launch_gang(spec)
+    starts(gang[0], 1)
+    gang[0].save(1, hold=False)
+    starts(gang[0], 2)
+    runner, *_ = yard.move(gang, spec, 2)
+    assert starts(runner, 1) and not scan(runner).unmovable
+    for rank in range(servers):
+        (yard.work(f"moved{rank}") / "calm").touch()
+    assert "rehearsed again" in eventually(lambda: scan(runner).unmovable, 60)
+    runner.save(3, hold=False)
+    assert snapshot(runner, 3) and scan(runner).rehearsal == ("passed" if saves else "failed")
+
+
+class TestAGangInStep:
+    FINISHES = "listen(); save(); wait(); sys.exit({}) if rank else save('done')"
+
+    def test_it_is_done_if_it_finishes_as_it_is_told(self, yard):
+        gang = tell(yard, job(yard, self.FINISHES.format(0), files=("*",), servers=2))
+        assert all(exit_code(runner, 20) == 0 and starts(runner, 1) for runner in gang)
+
+    def test_no_rank_goes_on_alone_if_one_then_fails(self, yard):
+        gang = tell(yard, job(yard, self.FINISHES.format(3), files=("*",), servers=2))
+        assert exit_code(gang[1], 20) == 3 and gang[0].snapshot(1) is None
+
+    def test_it_is_not_told_once_a_rank_has_finished(self, yard):
+        body = "listen(); wait() if rank else (save('done'), print('ready', os.getpid()))"
+        gang = yard.launch_gang(job(yard, f"save(); {body}", files=("*",), servers=2))
+        assert all(starts(runner, 1) for runner in gang)
+        eventually(lambda: not Path("/proc", gang[0].log(1).split()[1]).exists())
+        gang[0].save(1, hold=False)
+        assert "left to end" in refusal(gang[0], 1)
+        (yard.work("b") / "stop").touch()
+        assert all(exit_code(runner) == 0 and starts(runner, 1) for runner in gang)
+
+
+def test_an_independent_rank_that_is_done_asks_for_a_checkpoint_until_one_is_logged(yard):
+    body = "listen(); wait(); save('state' if told else 'done')"
+    gang = yard.launch_gang(job(yard, body, files=("*",), servers=2, independent=True))
+    assert all(starts(runner, 1) for runner in gang)
+    (yard.work("b") / "stop").touch()
+    assert eventually(lambda: scan(gang[1]).wants_save) and not scan(gang[0]).wants_save
+    gang[1].save(1, hold=False)
+    assert kept(gang[1], "done") and starts(gang[0], 2) and scan(gang[1]).wants_save
+    gang[1].acknowledge(1)
+    eventually(lambda: not scan(gang[1]).wants_save)

@@ -1,0 +1,97 @@
+"""A signal is sent only while the process that would get it has a handler."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import eventually, exit_code, refusal, scan
+from tests.runner.test_habits import MAPS_THE_CODE, MATURE, job, kept, starts, tell
+from tests.runner.test_owners_check import STEP
+
+MPIRUN = pytest.param(
+    "exec mpirun --bind-to none -np 1 PROGRAM",
+    id="mpirun",
+    marks=pytest.mark.skipif(not shutil.which("mpirun"), reason="it needs Open MPI"),
+)
+WRAPPED = pytest.param(MAPS_THE_CODE, id="wrapper")
+LOOKS_OFTEN = f"{MATURE}; from wattlease.runner import handlers as h; h.LOOK_S = h.LOOK_REST = 0"
+WORKS = "listen(); time.sleep(3)"
+ENDS = "signal.signal(10, signal.SIG_DFL); wait(); save('done')"
+
+
+def launch_rehearsed(yard, spec):
+    runner = yard.runner()
+    runner.launch(replace(yard.start(spec), rehearsal="passed"))
+    starts(runner, 1)
+    return runner
+
+
+def finishes_once(yard, runner):
+    (yard.work() / "stop").touch()
+    return exit_code(runner) == 0 and runner.log(1).count("ready") == 1
+
+
+@pytest.fixture(autouse=True)
+def mature(hasten):
+    hasten(LOOKS_OFTEN)
+
+
+@pytest.mark.parametrize("wrapper", [WRAPPED, MPIRUN])
+def test_a_program_that_has_dropped_its_handler_is_left_to_finish(yard, wrapper):
+    runner = launch_rehearsed(yard, job(yard, f"{WORKS}; {ENDS}", wrapper))
+    assert "handler for USR1" in eventually(lambda: scan(runner).unmovable)
+    runner.save(1, hold=True)
+    assert "handler for USR1" in refusal(runner, 1) and finishes_once(yard, runner)
+
+
+@pytest.mark.parametrize("listens", [False, True])
+def test_a_next_stage_is_told_only_if_it_has_a_handler_of_its_own(yard, listens):
+    last = "listen(); wait(); save()" if listens else ENDS
+    body = f"if sys.argv[1:]: {WORKS}\nelse: {last}"
+    runner = launch_rehearsed(yard, job(yard, body, f"PROGRAM first; {MAPS_THE_CODE}"))
+    runner.save(1, hold=True)
+    if listens:
+        assert kept(runner) == "saved"
+    else:
+        assert "no longer has a handler" in refusal(runner, 1) and finishes_once(yard, runner)
+
+
+def test_a_worker_behind_a_launcher_of_the_owners_own_is_looked_at_too(yard):
+    body = "if worker := os.fork(): signal.signal(10, lambda *_: os.kill(worker, 10)); os.wait()"
+    body += f"\nelse: sum(range(2 * 10**7)); {WORKS}; {ENDS}"
+    runner = launch_rehearsed(yard, job(yard, body))
+    runner.save(1, hold=True)
+    assert "no longer has a handler" in refusal(runner, 1) and finishes_once(yard, runner)
+
+
+def test_a_handler_that_is_dropped_while_the_check_runs_is_missed_in_time(yard):
+    body = "listen(); wait(); os.unlink('stop'); signal.signal(10, signal.SIG_DFL); save('deaf')"
+    body += "\nwhile not os.path.exists('stop'): time.sleep(0.01)\nsave('done')"
+    check = "if rm slow; then touch stop; until [ -e deaf ]; do sleep 0.02; done; fi; echo none"
+    runner = launch_rehearsed(yard, job(yard, body, check=check))
+    (yard.work() / "slow").touch()
+    runner.save(1, hold=True)
+    assert "no handler" in refusal(runner, 1) and finishes_once(yard, runner)
+
+
+@pytest.mark.parametrize("wrapper", [pytest.param("exec PROGRAM", id="bare"), MPIRUN])
+def test_the_dumps_of_a_program_with_no_handler_are_copied_while_it_runs(yard, wrapper):
+    runner = tell(yard, job(yard, "save(); wait(); save('done')", wrapper))
+    assert kept(runner) == "saved" and scan(runner).rehearsal == "due"
+    runner.save(2, hold=False)
+    assert "no handler" in refusal(runner, 2) and finishes_once(yard, runner)
+
+
+def test_a_helper_that_once_had_a_handler_is_not_waited_for_even_after_a_move(yard, hasten):
+    hasten(f"{LOOKS_OFTEN}; h.TRIAL_WAIT = 0")
+    body = "if sys.argv[1:]: listen(); time.sleep(1); sys.exit()\nwait(); os.unlink('stop')"
+    body += "; Path('state').write_text(str(time.time_ns() // 1000))"
+    wrapper = "trap 'touch stop' USR1; PROGRAM unpack; PROGRAM & wait; wait"
+    spec = job(yard, body, wrapper, check=STEP)
+    runner = tell(yard, spec)
+    assert kept(runner) and starts(runner, 2)
+    [moved] = yard.move([runner], spec, 2)
+    assert starts(moved, 1)
+    moved.save(3, hold=False)
+    assert kept(moved, number=3) and scan(moved).rehearsal == "passed"
