@@ -65,7 +65,8 @@ def test_an_order_that_brings_nothing_new_is_reported_as_a_loss(yard):
 @pytest.mark.parametrize("saves", [False, True], ids=["only dumps", "saves when told"])
 def test_a_pass_among_quick_dumps_is_tested_again_when_they_cease(yard, hasten, saves, servers):
     hasten(MATURE)
-    spec = job(yard, DUMPS_UNTIL_CALM + "dump()" * saves, check=STEP, servers=servers)
+    body = DUMPS_UNTIL_CALM + "dump()" * saves
+    spec = job(yard, body, check=STEP, servers=servers, independent=True)
     gang = yard.launch_gang(spec)
     starts(gang[0], 1)
     gang[0].save(1, hold=False)

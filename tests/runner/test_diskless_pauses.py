@@ -117,6 +117,25 @@ def test_a_job_is_ended_on_a_read_only_disk_and_forgotten_when_it_is_back(yard, 
     eventually(lambda: server.runner.stop("cancelled") or server.runner.scan() is None)
 
 
+def test_a_stop_on_a_read_only_disk_is_proved_at_once_and_tidied_up_later(yard, monkeypatch):
+    server = Server(yard, "freeze")
+    with failing(monkeypatch, errno.EROFS, server.disk):
+        eventually(lambda: server.runner.stop("crashed") or server.runner.scan() is None)
+        server.restart()
+        assert not server.sleepers() and server.runner.scan() is None
+    assert server.runner.scan() is None and not os.listdir(server.disk / "active")
+    server.runner.launch(yard.start(shell("exit 3"), token=2))
+    assert exit_code(server.runner) == 3
+
+
+def test_an_exit_code_counts_though_the_disk_cannot_take_it(yard, monkeypatch, hasten):
+    hasten("keeper.RankFolder.write_exit_code = lambda *_: None")
+    server = Server(yard, "freeze")
+    with failing(monkeypatch, errno.EROFS, server.disk):
+        procfs.send(server.sleepers(), signal.SIGTERM)
+        assert exit_code(server.runner) == 128 + signal.SIGTERM
+
+
 @either_pause
 def test_a_guard_pauses_with_no_disk_and_the_next_agent_resumes(yard, how, request):
     server = Server(yard, how)

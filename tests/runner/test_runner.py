@@ -139,8 +139,8 @@ def test_a_killed_keeper_is_no_proof_that_the_job_is_gone(yard, cgroups):
     os.kill(keeper, signal.SIGKILL)
     eventually(lambda: procfs.look(keeper) is None)
     assert scan(runner).exit_code is None
-    os.kill(int((yard.work() / "pid").read_text()), signal.SIGKILL)
-    assert exit_code(runner) == 255
+    assert exit_code(runner, 20) == 255, "nobody would read its output, or learn how it ends"
+    assert procfs.look(int((yard.work() / "pid").read_text())) is None
 
 
 def test_a_process_that_took_over_the_keepers_pid_is_left_alone(yard):

@@ -32,6 +32,10 @@ class Group(ABC):
     def end(self) -> bool:
         """Be rid of the processes. True once none is left to us."""
 
+    def has_lost_its_keeper(self) -> bool:
+        """Another scheduler's job never had one."""
+        return False
+
 
 class Freezers(NamedTuple):
     """Cgroups that another scheduler has made for a job's tasks."""
@@ -106,6 +110,9 @@ class Family(SignalledGroup):
     def alive(self) -> bool:
         return procfs.look_again(*self._keeper) is not None or bool(self.members())
 
+    def has_lost_its_keeper(self) -> bool:
+        return self._keeper != (0, 0) and procfs.look_again(*self._keeper) is None
+
     def members(self) -> list[Process]:
         table = procfs.everything()
         if procfs.look_again(*self._keeper):
@@ -148,6 +155,9 @@ class Cgroup(Group):
 
     def alive(self) -> bool:
         return "populated 1" in self._read(self.path / "cgroup.events")
+
+    def has_lost_its_keeper(self) -> bool:
+        return "populated 0" in self._read(self.keeper / "cgroup.events")
 
     def frozen(self) -> bool:
         return "1" in self._read(self.job / "cgroup.freeze")

@@ -13,6 +13,7 @@ from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
+from wattlease.runner.state_folder import read_ended
 from wattlease.system import clock
 
 
@@ -76,8 +77,8 @@ class Instance:
     def unshift(self) -> None:
         self._slicing.unshift()
 
-    def look(self, boot: str) -> Rank | None:
-        """None if a reboot ended it."""
+    def look(self, boot: str, note: Path | None) -> Rank | None:
+        """None if a reboot ended it. Its keeper leaves the exit code in `note` as well."""
         record, folder = self.record, self.folder
         stopping = folder.stopping.exists()
         # In this order, since the keeper writes the code before it ends.
@@ -86,7 +87,11 @@ class Instance:
         if gone and exit_code is None:
             if record.boot != boot:
                 return None
-            exit_code = KEEPER_LOST
+            ended = read_ended(note, boot)
+            exit_code = ended.code if ended and ended.record.token == record.token else KEEPER_LOST
+        elif exit_code is None and self.group.has_lost_its_keeper():
+            # Its output would block, and its end would read as a failure and be run a second time.
+            self.group.end()
         status, orders = folder.read_status(), folder.read_orders()
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping

@@ -4,6 +4,7 @@ TOKEN-JOB/paused or unpaused    the pause marker
 TOKEN-JOB/orders.json           what the job is asked to do
 TOKEN-JOB/private/              the rank's record, and its slicers' pattern and bells
 calendar                        the last trusted time, for slices
+stopped                         a rank that was stopped while the disk took no change
 """
 
 import os
@@ -28,6 +29,7 @@ class RankMemory:
         """It is beside `launched`, the file that names the last launch."""
         self.path = launched.resolve().with_name(f"{launched.name}.ranks")
         self.calendar = self.path / "calendar"
+        self.stopped = self.path / "stopped"
         self._boot = procfs.boot_id()
 
     def newest(self, standby: bool = False) -> tuple[InstanceRecord, RankFolder] | None:
@@ -66,9 +68,24 @@ class RankMemory:
     def home_of(self, on_disk: RankFolder) -> RankFolder:
         return RankFolder(on_disk.folder, self.path / on_disk.folder.name)
 
+    def note_stopped(self, record: InstanceRecord) -> None:
+        """Its processes are gone. Its record on the disk no longer counts, and goes when it can."""
+        with suppress(OSError):  # The order to stop is repeated.
+            replace_file(self.stopped, _name(record))
+            self.clear()
+
+    def is_stopped(self, record: InstanceRecord) -> bool:
+        with suppress(OSError):
+            return self.stopped.read_bytes() == _name(record)
+        return False
+
     def clear(self) -> None:
         for home in self.path.glob("*-*"):
             forget(RankFolder(home, home))
+
+
+def _name(record: InstanceRecord) -> bytes:
+    return f"{record.boot} {record.token} {record.job}".encode()
 
 
 def forget(folder: RankFolder) -> None:

@@ -1,0 +1,83 @@
+"""The leader acts on what a rank says of its own saves, and `job show` passes that on."""
+
+import pytest
+
+from tests.control.jobs.test_rehearsals import job, running
+from tests.control.jobs.test_troubled_saves import fail_over
+from wattlease.model import api
+from wattlease.model.jobs import REHEARSAL_S
+from wattlease.model.ports import SaveError
+from wattlease_lab.plant.server import PlantServer
+
+
+@pytest.fixture
+def says(monkeypatch):
+    """Every rank reports the fields that are put in it."""
+    fields, scan = {}, PlantServer.scan
+
+    def scan_and_say(server):
+        for name, value in fields.items() if (rank := scan(server)) else ():
+            setattr(rank, name, value)
+        return rank
+
+    monkeypatch.setattr(PlantServer, "scan", scan_and_say)
+    return fields
+
+
+def rehearsed():
+    live = running()
+    live.wait(REHEARSAL_S + 5)
+    assert "has passed" in job(live).rehearsal and not job(live).went_back
+    return live
+
+
+def test_work_that_an_order_has_cost_stays_on_show(says):
+    live = rehearsed()
+    says["went_back"] = "it saved nothing"
+    live.ask(api.MoveJob("j"))
+    live.wait(10)
+    says.clear()
+    fail_over(live)
+    live.ask(api.CheckpointJob("j"))
+    live.wait(10)
+    assert job(live).went_back == "it saved nothing" and job(live).went_back_at
+
+
+def test_so_does_work_that_a_failure_has_cost():
+    live = running("tears")
+    live.wait(3 * REHEARSAL_S)
+    assert job(live).checkpoint and "125" in job(live).went_back
+
+
+def test_a_job_that_cannot_be_told_says_why_and_backs_no_offer_to_park_it(says):
+    live = rehearsed()
+    says["unmovable"] = "it has no handler"
+    for store in live.cluster.stores:
+        store.kill()
+    live.wait(8)
+    assert live.leader.ledger.job_named["j"].saves_fail
+    due = running()
+    assert "cannot be moved or parked now: it has no handler" in job(due).why
+
+
+def test_a_rank_that_has_finished_gets_a_checkpoint_at_once_and_not_one_a_second(says):
+    live = rehearsed()
+    first = job(live).checkpoint.number
+    says["wants_save"] = True
+    live.wait(5)
+    assert job(live).checkpoint.number == first + 1
+    live.wait(30)
+    assert job(live).checkpoint.number == first + 1
+
+
+def test_a_program_whose_slow_saves_fail_is_left_to_work_for_most_of_the_time(monkeypatch):
+    live, began = rehearsed(), {}
+
+    def fail_slowly(_, number):
+        if live.world.now > began.setdefault(number, live.world.now) + 62:
+            raise SaveError("the stores are out of reach")
+
+    monkeypatch.setattr(PlantServer, "snapshot", fail_slowly)
+    live.ask(api.CheckpointJob("j"))
+    live.wait(400)
+    assert len(began) == 2
