@@ -10,6 +10,9 @@
 files at that moment, waits 0.1 s, copies them, and requires the same digest. Before a program is told to save, its mapped files are synced, so that a save
 which is cut short moves their times.
 
+A first version let each rank copy by itself. A rank with no map then copied the dump before, and such a gang could never be saved, so now all wait.
+The same tester's lead about `wattlease-check step` was right too: it passed data from whose inner folders files had been deleted. It now reads those folders' times.
+
 **Test.** `TestADumpThroughAMemoryMap` in `tests/runner/test_whole_dumps.py`.
 
 **Cost.** Such a checkpoint waits for the next dump, and the mapped files are read twice more. One that is rewritten within 0.1 s is never copied, and `job

@@ -189,6 +189,15 @@ def test_a_step_file_vouches_only_for_data_that_was_written_before_it(check, tmp
     assert "data has been written since" in check("step step data")
 
 
+def test_a_step_file_does_not_vouch_for_data_whose_inner_files_were_deleted(check, tmp_path):
+    (inner := tmp_path / "data/fields").mkdir(parents=True)
+    for step in (tmp_path / "step", inner / "step"):
+        step.write_text("12\n")
+    os.utime(inner, ns=(0, step.stat().st_mtime_ns + 1))
+    assert "data has been written since" in check("step step data")
+    assert check("step data/fields/step data") == "12"
+
+
 def test_trainers_newest_folder_counts_though_an_older_one_is_whole(check, tmp_path):
     for step in (9, 10):
         (tmp_path / f"saved/checkpoint-{step}").mkdir(parents=True)

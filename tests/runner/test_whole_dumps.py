@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.runner.harness import eventually, fails_its_check, refusal, scan, snapshot
-from tests.runner.test_habits import MAPS_THE_CODE, job, starts, tell
+from tests.runner.test_habits import MAPS_THE_CODE, job, kept, starts, tell
 from tests.runner.test_owners_check import STEP
 from wattlease.job import links
 
@@ -117,6 +117,18 @@ class TestADumpThroughAMemoryMap:
     def test_the_wait_for_it_ends_with_the_order(self, runner):
         runner.release()
         assert "no dump was seen to end" in refusal(runner, 1)
+
+    def test_a_rank_with_no_map_gives_the_same_dump(self, yard):
+        body = f"exec({DUMPS_ON_REQUEST!r} if rank else {DUMPS_THROUGH_A_MAP!r})"
+        check = f"{STEP}; touch {yard.results}/checked$RANK"
+        gang = never_told(yard, body, check, files=("state", "field"), servers=2)
+        dump(yard, "b", 1)
+        (checked := yard.results / "checked0").unlink()
+        gang[0].save(1, hold=False)
+        eventually(checked.exists)
+        dump(yard, "b", 2)
+        (yard.work() / "go").touch()
+        assert [kept(runner) for runner in gang] == ["2", "2"]
 
     def test_the_ready_check_sees_a_save_that_was_ordered_and_cut_short(self, yard):
         if links._kind_of_disk(yard.folder.resolve()) in ("tmpfs", "ramfs"):

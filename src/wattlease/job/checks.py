@@ -25,16 +25,24 @@ TRAINER_SENTINEL = "checkpoint-is-incomplete.txt"
 
 
 def step_file(path: Path, data: list[Path]) -> int | None:
-    """A program that has begun its next save has a data file that is newer than the number."""
+    """A program that has begun its next save has data that is newer than the number.
+
+    A folder's time shows that a file in it was deleted, unless the number was moved into it too.
+    """
     if not path.exists():
         if found := [str(each) for each in data if each.exists()]:
             raise ValueError(f"{found[0]} is there, and {path} is not")
         return None
     for each in data:
-        files = [each, *(x for x in each.rglob("*") if x.is_file())]
+        files = [each, *(x for x in each.rglob("*") if x.is_file() or _is_apart(x, path))]
         if max(file.stat().st_mtime_ns for file in files) > path.stat().st_mtime_ns:
             raise ValueError(f"{each} has been written since {path} was")
     return int(path.read_text())
+
+
+def _is_apart(folder: Path, path: Path) -> bool:
+    """Whether it is a folder of the data's own, which does not hold `path`."""
+    return folder.is_dir() and not folder.is_symlink() and folder != path.parent
 
 
 def lammps(path: Path) -> int | None:

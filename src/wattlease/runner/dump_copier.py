@@ -7,7 +7,7 @@ from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.model.tasks import Start
 from wattlease.runner.check import CheckResult, objection
 from wattlease.runner.kept_files import KeptFiles
-from wattlease.runner.mapped_dumps import MappedDumps
+from wattlease.runner.mapped_dumps import Digests, MappedDumps, require_contents
 from wattlease.runner.stateless_ranks import StatelessRanks
 from wattlease.runner.unmodified import AwakeClock
 
@@ -49,7 +49,9 @@ class DumpCopier:
         """
         gang, error, reading = self._gang, None, CheckResult()
         try:
-            self._copy_files(folder, running=stopped_at is None)
+            whole = self._await_dump() if stopped_at is None else {}
+            self._files.copy(folder, running=stopped_at is None)
+            require_contents(folder, whole)
             reading = self._read(folder)
         except Exception as raised:
             error = raised
@@ -69,10 +71,12 @@ class DumpCopier:
             self._work_s = self._began_with_s + self._clock.slept_s
         return reading
 
-    def _copy_files(self, folder: Path, running: bool) -> None:
+    def _await_dump(self) -> Digests:
+        """All ranks wait for one that has mapped files, or they would copy the dump before its."""
         read_orders = self._gang.mailbox.read_orders
-        if running:
-            order = read_orders().save  # This rank's agent may have yet to hear of it.
-            self._mapped.copy(folder, lambda: not order or read_orders().save == order)
-        else:
-            self._files.copy(folder, running=False)
+        order = read_orders().save  # This rank's agent may have yet to hear of it.
+        try:
+            return self._mapped.await_whole(lambda: not order or read_orders().save == order)
+        finally:
+            if self._gang.confers:
+                self._gang.agree()

@@ -17,6 +17,9 @@ from wattlease.runner.check import PATIENCE_S, CheckResult
 from wattlease.runner.kept_files import KeptFiles
 from wattlease.runner.unmodified import AwakeClock
 
+Digests = dict[str, bytes]
+"""By the name of a file in the working folder."""
+
 HERE = Path()
 GLANCE_S = 0.005
 """Between looks at the times of the files that are not mapped, one of which ends a dump."""
@@ -34,15 +37,13 @@ class MappedDumps:
     read: Callable[[Path], CheckResult]
     clock: AwakeClock
 
-    def copy(self, folder: Path, wanted: Callable[[], bool]) -> None:
-        """Copy the kept files: at once if none is mapped, or else after the program's next dump."""
-        whole = self._await_dump(mapped, wanted) if (mapped := self._mapped()) else {}
-        if whole:
-            self.clock.sleep(STEADY_S)
-        self.files.copy(folder, running=True)
-        for name, digest in _digests(folder, whole).items():
-            if digest != whole[name]:
-                raise OSError(f"{name!r} kept changing while it was copied")
+    def await_whole(self, wanted: Callable[[], bool]) -> Digests:
+        """What the mapped files hold as the next dump ends. With none, it returns at once."""
+        if not (mapped := self._mapped()):
+            return {}
+        whole = self._await_dump(mapped, wanted)
+        self.clock.sleep(STEADY_S)
+        return whole
 
     def sync(self) -> None:
         """Write the mapped pages out, so that the next write to any moves its file's time."""
@@ -51,8 +52,7 @@ class MappedDumps:
                 with open(name, "rb") as file:
                     os.fdatasync(file)
 
-    def _await_dump(self, mapped: set[str], wanted: Callable[[], bool]) -> dict[str, bytes]:
-        """What the mapped files hold as the next dump ends."""
+    def _await_dump(self, mapped: set[str], wanted: Callable[[], bool]) -> Digests:
         clock = self.clock
         until_s, check_at_s = clock.now_s + PATIENCE_S, clock.now_s + CHECK_S
         seen, before = self._stamps_beside(mapped), self.read(HERE)
@@ -80,7 +80,13 @@ class MappedDumps:
         return {path: stamp for path, stamp in self.files.stamps().items() if path not in paths}
 
 
-def _digests(folder: Path, names: Iterable[str]) -> dict[str, bytes]:
+def require_contents(copy: Path, whole: Digests) -> None:
+    for name, digest in _digests(copy, whole).items():
+        if digest != whole[name]:
+            raise OSError(f"{name!r} kept changing while it was copied")
+
+
+def _digests(folder: Path, names: Iterable[str]) -> Digests:
     digests = {}
     for name in names:
         with (folder / name).open("rb") as file:
