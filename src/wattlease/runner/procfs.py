@@ -38,6 +38,11 @@ def look(pid: int) -> Process | None:
     return Process(pid, int(fields[19]), int(fields[1]), int(fields[3]), fields[0].decode(), name)
 
 
+def cpu_ticks(pid: int) -> int:
+    """The CPU time that it has used, in user mode and in the kernel."""
+    return sum(map(int, _read(f"/proc/{pid}/stat").rpartition(b") ")[2].split()[11:13]))
+
+
 def look_again(pid: int, started: int) -> Process | None:
     process = look(pid)
     return process if process is not None and process.started == started else None
@@ -62,6 +67,21 @@ def descendants(roots: Iterable[int], table: list[Process]) -> list[Process]:
 def children(pid: int) -> list[int]:
     """Those that its first thread has started, with no search of the process table."""
     return [int(word) for word in _read(f"/proc/{pid}/task/{pid}/children").split()]
+
+
+def own_descendants() -> list[Process]:
+    """Parents first. It may miss one whose sibling is just ending, but reads no process table."""
+    if not os.path.exists("/proc/thread-self/children"):
+        return descendants([os.getpid()], everything())
+    found, parents = [], [os.getpid()]
+    for pid in parents:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            lists = (
+                _read(f"/proc/{pid}/task/{x}/children") for x in os.listdir(f"/proc/{pid}/task")
+            )
+            parents += (pids := [int(word) for words in lists for word in words.split()])
+            found += [process for process in map(look, pids) if process]
+    return found
 
 
 def thread_states(pid: int) -> list[str]:

@@ -68,7 +68,7 @@ class JobDesk:
         self.roll_call.tick(view)
         self.instances.tick(view, self.evacuation.sleepy, self.evacuation.promised.owed)
         self.tenants.tick(view)
-        self.time_limits.tick(view)
+        self.time_limits.tick(view, self.checkpoints.holding())
         self.scheduler.tick(view.now)
 
     def arrange(self, view: SiteSnapshot, saves_wait: Mask, gated: bool, may_raise: bool) -> None:
@@ -92,7 +92,9 @@ class JobDesk:
             case tasks.Saved():
                 self.checkpoints.saved(server, reply, now)
             case tasks.LacksRoom():
-                self.checkpoints.lacks_room(server, reply.token)
+                self.checkpoints.lacks_room(server, reply, now)
+            case tasks.WantsSave():
+                self.checkpoints.wants_save(server, reply.token, now)
             case tasks.Failed():
                 self.instances.failures.hear(server, reply, now)
             case tasks.Stopped():
