@@ -27,6 +27,7 @@ from wattlease.runner.rehearsal import Notes, Verdict
 from wattlease.runner.room import declared_bytes
 from wattlease.runner.telling import DEADLINE_S, LOOK_S, Telling, remove_stop_file
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, is_shell
+from wattlease.runner.work_path import why_tied
 
 HERE = Path()
 """The working folder, even if its path has come to mean another."""
@@ -73,6 +74,8 @@ class ExitMode:
         self._handlers.needless.update(notes.needless)
         self._has_listened = False
         """This run of the program has been seen with its handler, once it was past its start."""
+        self._tie = why_tied(HERE)
+        """Why it would save under another name in any working folder but its first."""
         self._began_done = False
         self._done_in = 0
         """The last checkpoint that it has handed over since its check has printed done."""
@@ -128,6 +131,8 @@ class ExitMode:
             self._member.report(waiting=False)
 
     def _why_unmovable(self) -> str:
+        if self._tie:
+            return self._tie
         why = self._handlers.objection(self._program)
         self._has_listened |= not (why or self._is_starting())
         if not why:
@@ -252,6 +257,7 @@ class ExitMode:
 
         Whatever can be known to fail is refused first, while no rank has been stopped.
         """
+        self._stay_if_tied()
         member, tells, ready = self._member, self._tells, False
         try:
             self._require_savable(number)
@@ -274,6 +280,11 @@ class ExitMode:
         else:
             self._hand_over(None)
         return 0
+
+    def _stay_if_tied(self) -> None:
+        if self._confers and self._member.on_any_rank(bool(self._tie)) and self._tells:
+            say(f"{self._tie or 'another rank is tied to its folder'}, so it is never told again")
+            self._verdict.note("failed")
 
     def _has_new_dump(self) -> bool:
         reading = self._read(HERE)
@@ -453,6 +464,10 @@ class ExitMode:
             if stopped_at:
                 verdict.after_copy(fit=False)
             raise
+        self._tie = self._tie or why_tied(folder)
+        self._stay_if_tied()
+        if wish.hold and not self._tells:
+            raise SaveRefusedError(self._tie)
         Notes(verdict.lapse_s, tuple(sorted(self._handlers.needless))).leave_in(folder)
         verdict.after_copy(fit=True)
         self._floor = reading.progress
