@@ -1,8 +1,11 @@
 import asyncio
+import gc
 import json
 import signal
+import socket
+import ssl
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -84,6 +87,30 @@ def test_a_broken_invariant_stops_the_daemon(begin):
 
     with pytest.raises(RuntimeError, match="an invariant broke"):
         run_service(LOG, main)
+
+
+def test_a_peer_that_hangs_up_on_an_abandoned_handshake_stops_no_daemon(capfd):
+    async def abandon(listener, turns):
+        loop, tls = asyncio.get_running_loop(), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        dial = loop.create_connection(asyncio.Protocol, *listener.getsockname(), ssl=tls)
+        attempt = asyncio.create_task(dial)
+        for _ in range(turns):
+            await asyncio.sleep(0)
+            with suppress(BlockingIOError), listener.accept()[0] as peer:
+                peer.shutdown(socket.SHUT_RDWR)
+        attempt.cancel()
+        await asyncio.gather(attempt, return_exceptions=True)
+
+    async def main(stop):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            listener.setblocking(False)
+            for turns in range(6):
+                await abandon(listener, turns)
+        gc.collect()
+        assert not stop.is_set()
+
+    run_service(Log("c1"), main)
+    assert "ConnectionResetError" in capfd.readouterr().err
 
 
 def test_a_failed_reload_is_logged_and_the_daemon_goes_on_until_sigterm(capfd):

@@ -76,6 +76,18 @@ def start_task(work: Coroutine[None, None, None]) -> asyncio.Task[None]:
     return task
 
 
+def _is_of_one_connection(context: dict[str, Any]) -> bool:
+    """Any peer can break a connection, so that is no broken invariant.
+
+    When a try is cancelled during its TLS handshake, uvloop leaves the handshake's future behind.
+    The error that a peer then causes is reported with only that future, and no transport.
+    """
+    left_behind = "future" in context and not isinstance(context["future"], asyncio.Task)
+    if left_behind and isinstance(context["exception"], OSError):
+        return True
+    return "protocol" in context or "transport" in context
+
+
 def run_service(
     log: Log,
     main: Callable[[asyncio.Event], Awaitable[None]],
@@ -93,8 +105,7 @@ def run_service(
 
         def on_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
             error = context.get("exception")
-            if error is None or "protocol" in context or "transport" in context:
-                # One client's connection, which anyone can break.
+            if error is None or _is_of_one_connection(context):
                 log.rarely("connection_error", what=context["message"], why=repr(error))
             else:
                 failures.append(error)
