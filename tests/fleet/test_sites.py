@@ -1,6 +1,6 @@
 """Each site stays safe alone, and sites come and go."""
 
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -47,6 +47,22 @@ def test_a_fleets_token_can_do_nothing_else_at_a_site(fleet):
     too_deep = hold(fleet, limit_mw=0.001)
     assert too_deep.id in share(fleet, too_deep, promised=(too_deep.id,)).refused
     assert fleet.ask(api.GetOutlook("another", "site-0"), site=0, role="fleet").code == "conflict"
+
+
+@pytest.mark.parametrize(
+    "terms",
+    [
+        {"mandatory": True, "limit_mw": 0.001},
+        {"programme": "another"},
+        {"baseline_mw": 0.1},
+        {"start": datetime(9999, 12, 31, tzinfo=UTC)},
+        {"start": datetime(1, 1, 1, tzinfo=UTC)},
+    ],
+    ids=["mandatory", "programme", "baseline", "last day", "first day"],
+)
+def test_a_hold_with_any_other_term_is_refused_before_it_is_logged(fleet, terms):
+    assert share(fleet, replace(hold(fleet), **terms)).code == "invalid"
+    assert not fleet.sites[0].leader().core.state.fleet.shares
 
 
 def test_a_release_that_overtakes_its_hold_is_remembered(fleet):

@@ -21,7 +21,7 @@ from wattlease.ledger.share_views import (
 )
 from wattlease.ledger.shares import FleetBounded, FleetTied, ShareSet, ShareWithdrawn
 from wattlease.model import api, views
-from wattlease.model.api import ProblemError, Reply
+from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
 from wattlease.model.shares import (
     HOLD_PREFIX,
     MAX_LIVE_HOLDS,
@@ -36,6 +36,8 @@ from wattlease.replication.handler import Reaction, Tenure, encode
 
 MOST_REMEMBERED = 20_000
 """Shares and their holds together. It bounds what a fleet can make each poll cost."""
+FURTHEST_START = timedelta(seconds=MAX_NOTICE_S, days=1)
+"""A share is logged before its holds are judged. The day is for a fleet's calendar that differs."""
 ROUNDING_W = 1e-3
 WITHDRAWN = "its operator has withdrawn it"
 
@@ -89,7 +91,7 @@ class ShareDesk:
         """The fleet hears only at its next poll that the site has been withdrawn."""
         if self._state.fleet.names is None:
             return self._outlooks.nothing(WITHDRAWN)
-        return self._outlooks.quote(replace(window, hall=None, rack=None), now)
+        return self._outlooks.quote(_plain(window), now)
 
     def _seconds(self, request: api.GetShareSeconds) -> ShareSeconds:
         if not request.era or request.era != self._eras.present(self._state.fleet):
@@ -127,11 +129,14 @@ class ShareDesk:
         share = self._state.fleet.shares.get(request.id)
         self._check_room(request, now)
         for hold in request.holds:
-            if not (hold.id.startswith(HOLD_PREFIX) and hold.limit_mw and hold.start) or hold.hall:
+            is_limit = hold.id.startswith(HOLD_PREFIX) and hold.limit_mw and hold == _plain(hold)
+            if not (is_limit and hold.start):
                 raise ProblemError(
                     "invalid",
-                    f"a hold is a limit on the site, with a start and an id like {HOLD_PREFIX}a",
+                    f"a hold is only a limit on the site, a start and an id like {HOLD_PREFIX}a",
                 )
+            if abs(hold.start - self._clock.calendar(now)) > FURTHEST_START:
+                raise ProblemError("invalid", "a hold's start is more than a year away")
             known = self._state.events.get(hold.id)
             if known and (known.request != hold or share is None or hold.id not in share.holds):
                 raise ProblemError("conflict", f"event {hold.id!r} is not this hold")
@@ -242,6 +247,13 @@ class ShareDesk:
                 ):
                     raise ProblemError(BUSY.code, BUSY.message)
         return ShareWithdrawn(name)
+
+
+def _plain(asked: api.EventRequest) -> api.EventRequest:
+    """With only the terms that a fleet may state. So it gets no term that events gain later."""
+    return api.EventRequest(
+        asked.id, asked.deadline_s, asked.hold_s, asked.drop_mw, asked.limit_mw, asked.start
+    )
 
 
 def _end(hold: api.EventRequest) -> datetime:
