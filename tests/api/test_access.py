@@ -11,6 +11,7 @@ from wattlease.api.routes import LEADER_HEADER
 from wattlease.client.enrolment import enrol
 from wattlease.security import certificates
 from wattlease.security.enrolment import Application, new_enrolment_token
+from wattlease.security.tokens import hashed
 
 
 @pytest.mark.parametrize("path", ["/v1/whoami", "/page/context"])
@@ -70,3 +71,24 @@ def test_an_enrolment_token_is_shown_only_to_the_cluster_that_made_it(cluster):
     controller.authority = own
     attempt(own)
     assert len(cluster.asked) == 1
+
+
+@pytest.mark.parametrize("known", [False, True])
+@pytest.mark.parametrize(
+    ("named", "trusted", "status"),
+    [("a", "a", 200), ("a", "ab", 401), ("a", "b", 401), ("ab", "ab", 200), ("b", "b", 200)],
+)
+def test_no_enrolment_token_gets_keys_that_are_newer_than_it(
+    cluster, http, known, named, trusted, status
+):
+    async def welcome(_):
+        return b"{}"
+
+    authorities = {name: certificates.new_authority(name)[1] for name in "ab"}
+    token = new_enrolment_token(b"".join(map(authorities.get, named)))
+    controller = cluster.controllers[0]
+    controller.authority, controller.enrol = b"".join(map(authorities.get, trusted)), welcome
+    if known:
+        controller.access.enrolments[hashed(token)] = None
+    body, headers = {"name": "n0", "claim": "c" * 32}, {"Authorization": f"Bearer {token}"}
+    assert http.post("/v1/enrol", json=body, headers=headers).status_code == status

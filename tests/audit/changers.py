@@ -7,6 +7,7 @@ import secrets
 from datetime import UTC, datetime, timedelta
 from hashlib import sha256
 from itertools import count
+from pathlib import Path
 
 import aiohttp
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from tests.audit.clients import PATIENCE_S, UNDECIDED, Wire
 from wattlease.model import packing
 from wattlease.model.site_changes import fixed_settings
+from wattlease.security.enrolment import new_enrolment_token
 
 TOKEN_PATHS = ("/v1/whoami", "/v1/status", "/v1/offer", "/v1/events?limit=1", "/metrics")
 MOST_AMENDMENTS = 6
@@ -67,6 +69,9 @@ class ChangeWire(Wire):
         await self.decide("create", name, "POST /v1/tokens", body)
         return secret
 
+    def new_enrolment_token(self):
+        return new_enrolment_token(Path(self._cluster.profile().ca_file).read_bytes())
+
     async def revoke_token(self, name):
         await self.decide("revoke", name, f"DELETE /v1/tokens/{name}")
 
@@ -117,7 +122,7 @@ async def _enrol(wire, rng, token, secret, names):
 async def enroller(wire, rng, nodes):
     """Three claimants race for each name, while the token is revoked or runs out."""
     for number in count():
-        secret, names, maker = f"wle_{secrets.token_hex(32)}", rng.sample(nodes, 6), f"m-{number}"
+        secret, names, maker = wire.new_enrolment_token(), rng.sample(nodes, 6), f"m-{number}"
         token, valid_s = hashed(secret)[:12], rng.choice((3, 600, 600))
         body = {"sha256": hashed(secret), "names": names[1:], "valid_s": valid_s}
         by = await wire.create_token(maker, "operator")

@@ -12,10 +12,11 @@ from wattlease.api.limits import GuessLimiter, Line, RateLimit
 from wattlease.api.parsing import MAX_MESSAGE, read_body
 from wattlease.api.routes import AUTHORITY_PATH, ENROL_PATH
 from wattlease.model.api import Enrol
-from wattlease.security.enrolment import Application
+from wattlease.security.enrolment import Application, is_outdated
 from wattlease.security.tokens import hashed
 
 APPLICATION_BYTES = 2048
+OUTDATED = "a rotation has ended that enrolment token: make a new one with the newest ca.pem"
 
 
 def add_routes(
@@ -39,14 +40,22 @@ class _Enrolments:
 
     async def enrol(self, http: web.Request) -> web.Response:
         """A token that is unknown here may only be too new, so the leader is asked even so."""
-        sha256 = hashed(bearer(http))
+        sha256 = hashed(token := bearer(http))
         known = sha256 in self._controller.access.enrolments
         self._guesses.admit(http.remote or "", is_guess=not known)
         application = _parse(await read_body(http, APPLICATION_BYTES))
         request = Enrol(sha256, application.name, hashed(application.claim))
+        if known:
+            self._require_current(token)
         async with (self._known if known else self._unknown).place():
             welcome = answered(await self._controller.enrol(request))
+        self._require_current(token)  # A rotation may have begun meanwhile.
         return web.Response(body=welcome, content_type="application/json")
+
+    def _require_current(self, token: str) -> None:
+        """A controller gets a rotation's keys and its authority together."""
+        if is_outdated(token, self._controller.authority):
+            raise ApiError("unauthorized", OUTDATED)
 
 
 def _parse(body: bytes) -> Application:

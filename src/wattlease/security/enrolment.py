@@ -52,6 +52,14 @@ def pinned(token: str, offered: bytes) -> bytes | None:
     return next((it for it in choices if sha256(it).hexdigest() == pin), None)
 
 
+def is_outdated(token: str, authorities: bytes) -> bool:
+    """Whether it does not name the newest of these, which a rotation puts last."""
+    if not _TOKEN.fullmatch(token):
+        return True
+    named = pinned(token, authorities)
+    return named is None or not named.endswith(_certificates(authorities)[-1])
+
+
 def _certificates(pem: bytes) -> list[bytes]:
     try:
         return [ssl.PEM_cert_to_DER_cert(it) for it in _CERTIFICATE.findall(pem.decode("ascii"))]
