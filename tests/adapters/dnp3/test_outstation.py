@@ -129,6 +129,27 @@ def test_a_setpoint_that_was_held_up_on_an_older_connection_undoes_nothing(its):
     assert its.wire.set(40_000) is None and its.cluster.taken == [30, 25]
 
 
+def test_nor_does_one_that_was_held_up_on_a_newer_connection(its):
+    assert its.wire.set(30_000) == Status.SUCCESS
+    main = Wire(its.port)
+    main.analog(LIMIT)
+    assert its.wire.set(25_000) == Status.SUCCESS
+    assert main.set(40_000) is None and its.cluster.taken == [30, 25]
+
+
+def test_a_setpoint_whose_master_has_hung_up_does_not_shut_out_its_next(its):
+    its.cluster.commits.clear()
+    its.wire.send(DIRECT, setpoint(30_000))
+    assert its.cluster.asked.wait(PATIENCE_S)
+    its.wire.send(DIRECT, setpoint(40_000))
+    its.wire.socket.shutdown(socket.SHUT_WR)
+    again = Wire(its.port)
+    again.analog(LIMIT)
+    its.cluster.commits.set()
+    until(lambda: its.cluster.taken == [30, 40])
+    assert again.set(25_000) == Status.SUCCESS
+
+
 def test_a_figure_that_is_old_estimated_or_absent_is_not_online(its):
     assert [its.wire.analog(x)[0] for x in (POWER, FLOOR, REACH)] == [31_900, 20_000, 17_000]
     its.cluster.figures["estimated_mw"] = 4

@@ -4,6 +4,7 @@ The library's own listener has no list of addresses, and cannot wait for a commi
 """
 
 import asyncio
+import select
 import socket
 import ssl
 import threading
@@ -125,11 +126,17 @@ class MasterListener:
         limit_mw: float | None,
     ) -> CommandStatus:
         """A setpoint carries no time. One that was held up on a connection which its master has
-        given up could undo a newer one, so each setpoint closes the connections before its own."""
+        given up could undo a newer one, so each setpoint closes the other connections.
+
+        If its own master has hung up, it spares the later ones: the newer setpoint may be there.
+        """
         with self._lock:
             if connection not in self._masters:
                 return CommandStatus.BLOCKED_OTHER_MASTER
             _hang_up(self._masters, self._masters.index(connection))
+            if not _has_hung_up(connection):
+                self._masters.reverse()
+                _hang_up(self._masters, len(self._masters) - 1)
             # The loop starts these in order, so setpoints are numbered in the order of the lock.
             outcome = asyncio.run_coroutine_threadsafe(self._desk.commit(id, limit_mw), loop)
         return outcome.result()
@@ -146,8 +153,14 @@ def _listen(address: str) -> socket.socket:
     return bound
 
 
+def _has_hung_up(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
 def _hang_up(connections: list[socket.socket], count: int) -> None:
-    """Ends the oldest. Each one's thread then wakes, and closes it."""
+    """Ends the first ones. Each one's thread then wakes, and closes it."""
     for _ in range(count):
         with suppress(OSError):
             # A TLS socket's own `shutdown` would have its thread go on in plain text.
