@@ -89,6 +89,7 @@ class LimitCluster:
         self.figures = {"power_mw": 31.9}
         self.latest = {"site": None, "hall": None}
         self.taken = []
+        self.check_ins = 0
         self.sent_at = None
         self.error = None
         self.loses_answers = False
@@ -126,6 +127,7 @@ class LimitCluster:
     async def check_in(self, id, adapter):
         if self.error:
             raise self.error
+        self.check_ins += 1
         return replace(self._view(id), adapter=adapter)
 
     async def set_limit(self, id, limit_mw, *, number, sent_at, mandatory):

@@ -137,8 +137,8 @@ class Sender:
         mqtt.loop_start()
         try:
             until(lambda: subscribed)
-            yield lambda payload, **more: until(
-                mqtt.publish(COMMANDS, payload, 1, **more).is_published
+            yield lambda payload, topic=COMMANDS, **more: until(
+                mqtt.publish(topic, payload, 1, **more).is_published
             )
         finally:
             mqtt.disconnect()

@@ -38,7 +38,7 @@ T = 1_800_000_000
 class Agent:
     """It is its own broker."""
 
-    is_connected = True
+    is_connected = is_caught_up = True
 
     def __init__(self, folder):
         self.now_s, self.state = T, folder / "state"
@@ -318,3 +318,67 @@ def test_a_limit_that_is_numbered_by_the_time_cancels_no_scheduled_target(agent,
         agent.restart()
         assert agent.at(T + 4) == 45
     assert agent.at(T + 100) == 32
+
+
+def test_no_limit_rises_while_the_broker_may_hold_an_extension_but_one_may_fall(agent):
+    agent.sets(target(30, end_s=T + 100), target(25, T + 200, T + 300))
+    agent.restart()
+    agent.is_caught_up = False
+    assert agent.at(T + 101) == 30
+    agent.gets(agent.command(target(30, T + 100, T + 150), at_s=T + 90))
+    assert [agent.at(T + 200), agent.at(T + 301)] == [25, 25]
+    assert None not in agent.cluster.taken
+    agent.is_caught_up = True
+    assert agent.at(T + 302) is None
+
+
+@pytest.mark.parametrize("away", ["adapter", "cluster"])
+def test_a_later_message_does_not_move_a_targets_deadline(agent, away):
+    agent.at(T)
+    agent.adapter.receive(COMMANDS, agent.command(target(25), at_s=T))
+    if away == "cluster":
+        agent.cluster.error = ApiError("unavailable", "no leader")
+        agent.at(T + 1)
+        agent.cluster.error = None
+    agent.now_s = T + 2
+    assert agent.sets(target(30, T + 9000, T + 9100)) == 25
+    assert agent.cluster.sent_at.timestamp() == T
+
+
+def test_a_scheduled_target_that_is_sent_late_is_still_due_at_its_start(agent):
+    agent.sets(target(25, T + 100, T + 200))
+    assert agent.at(T + 101) == 25
+    assert agent.cluster.sent_at.timestamp() == T + 100 - DEADLINE_S
+
+
+def test_one_message_may_hold_a_day_of_targets_for_each_feed(agent):
+    day = [(T + 300 * n, T + 300 * (n + 1)) for n in range(288)]
+    agent.sets(*(target(25, *span, feeds=[tag]) for span in day for tag in ("main", "east")))
+    assert agent.cluster.limit_mw() == agent.cluster.limit_mw("hall") == 25
+
+
+def test_every_message_of_a_burst_with_one_time_counts_and_no_repeat_does(agent):
+    burst = [agent.command(target(40), at_s=T) for _ in range(REMEMBERED + 20)]
+    for payload in burst:
+        agent.adapter.receive(COMMANDS, payload)
+    assert agent.gets(agent.command(target(25), at_s=T)) == 25
+    assert agent.gets(burst[0]) == 25
+
+
+def test_a_much_delayed_message_takes_what_no_newer_one_covers(agent):
+    first, second = (agent.command(target(mw, T + 700, T + 800), at_s=T) for mw in (40, 22))
+    for payload in (first, second):
+        agent.gets(payload)
+    delayed = agent.command(target(25, end_s=T + 600), at_s=T)
+    for _ in range(REMEMBERED + 1):
+        agent.sets(target(40, end_s=agent.now_s + 50))
+    assert [agent.gets(delayed), agent.gets(first)] == [40, 40]
+    assert [agent.at(T + 500), agent.at(T + 700)] == [25, 22]
+
+
+def test_a_programs_limit_before_the_first_message_is_no_target(agent):
+    agent.at(T)
+    agent.cluster.take("site", 25, round((T + 1) * 1e6))
+    assert agent.at(T + 2) == 25
+    agent.restart()
+    assert agent.sets(target(30, T + 9000, T + 9100)) is None

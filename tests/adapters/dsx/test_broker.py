@@ -1,10 +1,13 @@
 """The adapter and a real broker."""
 
+import json
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
-from tests.adapters.dsx.bus import Sender, target
+from tests.adapters.dsx.bus import STATUSES, Sender, target
 from tests.adapters.limit_fakes import LimitCluster, Lines, certify, running, site_with, until
 from wattlease.adapters.common.limit_link import LimitLink
 from wattlease.adapters.dsx.adapter import DsxAdapter
@@ -15,11 +18,11 @@ from wattlease.adapters.dsx.signing import FlexKeys
 pytestmark = [pytest.mark.full, pytest.mark.realtime]
 
 
-def adapter(sender, cluster, lines, state="state"):
+def adapter(sender, cluster, lines, state="state", calendar=time.time):
     site, folder, log = site_with(dsx=sender.settings), sender.folder, lines.log
     table, link = read(site), LimitLink(site, ["site"], cluster, log)
     keys, broker = FlexKeys(table, folder), BrokerSession(table, folder, log)
-    return running(DsxAdapter(table, keys, folder / state, broker, link, log).run)
+    return running(DsxAdapter(table, keys, folder / state, broker, link, log, calendar).run)
 
 
 def test_a_command_waits_at_the_broker_and_a_retained_one_undoes_nothing(tmp_path):
@@ -74,3 +77,46 @@ def test_a_broker_of_another_authority_is_not_trusted(tmp_path):
     with sender.broker(), adapter(sender, LimitCluster(), lines):
         until(lambda: "CERTIFICATE_VERIFY_FAILED" in str(lines.of("broker_not_reached")))
     assert not lines.of("subscribed")
+
+
+def test_an_extension_behind_a_backlog_is_heard_before_the_old_end_is_obeyed(tmp_path):
+    sender, cluster = Sender(tmp_path), LimitCluster()
+    with sender.broker(), sender.connected() as publish:
+        end_s = time.time() + 3600
+        with adapter(sender, cluster, lines := Lines()):
+            until(lambda: lines.of("subscribed"))
+            publish(sender.command(target(25, end_s=end_s)))
+            until(lambda: sender.active_mw() == 25)
+        for _ in range(60):
+            publish(sender.command(target(30, feeds=["elsewhere"])))
+        publish(sender.command(target(24, end_s)))
+        with adapter(sender, cluster, Lines(), calendar=lambda: time.time() + 3601):
+            until(lambda: sender.active_mw() == 24)
+            assert cluster.taken == [25, 24]
+            publish(sender.command(target(None)))
+            until(lambda: cluster.taken == [25, 24, None])
+
+
+def test_a_refused_subscription_is_asked_for_again_and_counts_as_silence(tmp_path):
+    sender, cluster, lines = Sender(tmp_path), LimitCluster(), Lines()
+    [plugin] = Path("/usr/lib").glob("*/mosquitto_dynamic_security.so")
+    acls = [("publishClientSend", "$CONTROL/#"), ("subscribeLiteral", "grid/v1/dsx-flex-agent/#")]
+    acls = [{"acltype": kind, "topic": topic, "allow": True} for kind, topic in acls]
+    rules = {
+        "defaultACLAccess": {"publishClientSend": True, "publishClientReceive": True},
+        "anonymousGroup": "all",
+        "groups": [{"groupname": "all", "roles": [{"rolename": "admin"}]}],
+        "roles": [{"rolename": "admin", "acls": acls}],
+    }
+    (tmp_path / "rules.json").write_text(json.dumps(rules))
+    login = "require_certificate true\nallow_anonymous true\n"
+    login += f"plugin {plugin}\nplugin_opt_config_file rules.json"
+    with sender.broker(login), sender.connected() as publish, adapter(sender, cluster, lines):
+        until(lambda: lines.of("subscription_refused") and len(sender.heard[STATUSES]) > 1)
+        assert not cluster.check_ins
+        allow = {"acltype": "subscribe", "allow": True}
+        order = {"commands": [{"command": "setDefaultACLAccess", "acls": [allow]}]}
+        publish(json.dumps(order), "$CONTROL/dynamic-security/v1")
+        until(lambda: cluster.check_ins)
+        publish(sender.command(target(25)))
+        until(lambda: cluster.taken == [25])

@@ -58,7 +58,7 @@ class DsxAdapter:
         """Runs until it is cancelled. The limits that are in force then stay in force."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.link.run())
-            tasks.create_task(self.link.keep_checking_in("DSX", lambda: self.broker.is_connected))
+            tasks.create_task(self.link.keep_checking_in("DSX", lambda: self.broker.is_caught_up))
             tasks.create_task(self.broker.run(self.receive))
             for tag in self.settings.feeds:
                 tasks.create_task(self._follow(tag))
@@ -73,42 +73,50 @@ class DsxAdapter:
             self._wakers[tag].clear()
             await self.dispatch(tag)
 
-    def receive(self, topic: str, payload: bytes) -> None:
-        """Takes all of a message or none of it."""
+    def receive(self, topic: str, payload: bytes) -> float | None:
+        """Takes all of a message or none of it. Returns its Unix time, unless it is refused."""
         now_s = self.calendar()
         try:
             command = messages.read_command(topic, payload, self.keys, now_s)
             ours = {tag: new for tag in self._timelines if (new := command.for_feed(tag))}
             changed = {
-                tag: self._timelines[tag].taking(new, now_s)
+                tag: timeline
                 for tag, new in ours.items()
-                if self._timelines[tag].is_news(command.origin)
+                if (timeline := self._timelines[tag].taking(new, now_s)) is not self._timelines[tag]
             }
         except ValueError as error:
             self.log("message_refused", topic=topic, why=str(error)[:LONGEST_CAUSE])
-            return
-        if not changed:
+            return None
+        if changed:
+            self._timelines.update(changed)
+            self._save()
+            self.log("message_taken", id=command.origin.id, feeds=list(changed))
+            self._newly_set.update(changed)
+            for tag in changed:
+                self._wakers[tag].set()
+        else:
             why = "it is a repeat, or too late" if ours else "it names no feed of dsx.feeds"
             self.log("message_ignored", id=command.origin.id, why=why)
-            return
-        self._timelines.update(changed)
-        self._save()
-        self.log("message_taken", id=command.origin.id, feeds=list(changed))
-        self._newly_set.update(changed)
-        for tag in changed:
-            self._wakers[tag].set()
+        return command.origin.time_us / 1e6
 
     async def dispatch(self, tag: str) -> None:
-        """Sends the limit that the feed's targets call for, unless the cluster has it already."""
+        """Sends the limit that the feed's targets call for, unless the cluster has it already.
+
+        It raises none while the broker may hold a message, which could extend the present target.
+        """
         id = self.settings.feeds[tag]
         if (reading := self.link.reading(id)) is None:
             return
         deadline_s = reading.standing.request.deadline_s
-        timeline = self._caught_up(tag, reading).advanced(self.calendar(), deadline_s)
-        if timeline is not self._timelines[tag]:
-            self._timelines[tag] = timeline
+        known = self._compared_with(tag, reading)
+        timeline = known.advanced(self.calendar(), deadline_s, reading.number)
+        limit = timeline.limit
+        rises = limit and reading.limit_mw is not None and limit.limit_mw > reading.limit_mw
+        waits = rises and not self.broker.is_caught_up
+        if (kept := known if waits else timeline) is not self._timelines[tag]:
+            self._timelines[tag] = kept
             self._save()
-        if (limit := timeline.limit) is None or limit.number <= reading.number:
+        if waits or limit is None or limit.number <= reading.number:
             return
         limit_mw = limit.limit_mw if math.isfinite(limit.limit_mw) else None
         sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
@@ -121,7 +129,7 @@ class DsxAdapter:
             if receipt.latest.number == limit.number:
                 self._untaken.discard(tag)
 
-    def _caught_up(self, tag: str, reading: LimitReading) -> FeedTimeline:
+    def _compared_with(self, tag: str, reading: LimitReading) -> FeedTimeline:
         """If our file is lost or old, the cluster has a limit that is newer than all in it.
 
         That shows at the first reading. A limit that outranks ours later is another sender's.
@@ -133,7 +141,7 @@ class DsxAdapter:
             self._untaken.discard(tag)
         if latest is None or not timeline.is_behind(reading.number):
             return timeline
-        if timeline.limit and not is_first:
+        if not is_first:
             return timeline.outnumbered(reading.number, send_again=tag in self._untaken)
         self.log("limit_adopted", feed=tag, limit_mw=latest.limit_mw, set_by=latest.set_by)
         # Our numbers are messages' times, and one more outranks a repeat of that very message.

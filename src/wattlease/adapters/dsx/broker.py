@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
 from wattlease.adapters.common.tls import grid_context, naming
-from wattlease.adapters.dsx.messages import command_topic
+from wattlease.adapters.dsx.messages import STATUS, agent_topic, command_topic
 from wattlease.adapters.dsx.settings import DsxSettings
 from wattlease.model.addresses import split
 from wattlease.system.files import read_private
@@ -24,11 +25,21 @@ TOKEN_USER = "oauthtoken"
 
 
 class BrokerSession:
-    """The broker keeps our session, and so holds commands for us while we are down."""
+    """The broker keeps our session, and so holds commands for us while we are away.
+
+    MQTT does not mark the end of that backlog, and a broker sends more of it only as we acknowledge
+    it. So it counts as over once a whole `RECONNECT_S`, and then a round trip, have brought none.
+    """
 
     def __init__(self, settings: DsxSettings, folder: Path, log: Log) -> None:
         """Raises `ValueError` if a file cannot be used."""
         self._settings, self._folder, self._log = settings, folder, log
+        self.is_caught_up = False
+        """Every sender can be heard, and the broker holds nothing more for us."""
+        self._connected_s, self._had_backlog = 0.0, True
+        self._unheard: list[str] = []
+        """The topics to which the broker has yet to grant a subscription."""
+        self._was_refused = False
         self._mqtt = mqtt = Client(
             CallbackAPIVersion.VERSION2, f"wattlease-{settings.agent}", clean_session=False
         )
@@ -43,7 +54,8 @@ class BrokerSession:
         mqtt.on_connect_fail = lambda *_: log.rarely(
             "broker_not_reached", why=repr(sys.exception())
         )
-        mqtt.on_disconnect = lambda *_: log.rarely("broker_disconnected")
+        mqtt.on_disconnect = lambda *_: self._disconnected()
+        mqtt.on_unsubscribe = lambda *_: self._round_trip_ended()
         self._read_token()
 
     @property
@@ -54,12 +66,17 @@ class BrokerSession:
         """With no connection, it is sent when there is one again."""
         self._mqtt.publish(topic, payload, qos)
 
-    async def run(self, receive: Callable[[str, bytes], None]) -> None:
-        """Calls `receive` in the event loop. The broker keeps a message until that has returned."""
+    async def run(self, receive: Callable[[str, bytes], float | None]) -> None:
+        """Calls `receive` in the event loop. The broker keeps a message until that has returned.
+
+        `receive` gives the message's Unix time, by which a new one is told from the backlog.
+        """
         loop = asyncio.get_running_loop()
 
         async def deliver(message: MQTTMessage) -> None:
-            receive(message.topic, bytes(message.payload))
+            sent_s = receive(message.topic, bytes(message.payload))
+            if sent_s is None or sent_s < self._connected_s:
+                self._had_backlog = True
 
         def on_message(mqtt: Client, _: object, message: MQTTMessage) -> None:
             if error := asyncio.run_coroutine_threadsafe(deliver(message), loop).exception():
@@ -73,6 +90,8 @@ class BrokerSession:
             # A malformed packet can end paho's thread, and nothing public tells of that.
             while (thread := self._mqtt._thread) and thread.is_alive():
                 await asyncio.sleep(RECONNECT_S)
+                if self.is_connected and not self.is_caught_up:
+                    self._catch_up()
             raise ConnectionError("the MQTT client has stopped")
         finally:
             self._mqtt.disconnect()
@@ -82,12 +101,39 @@ class BrokerSession:
         if code.is_failure:
             self._log.rarely("broker_refused", why=str(code))
         else:
-            self._mqtt.subscribe([(command_topic(sender), 1) for sender in self._settings.senders])
+            self._connected_s, self._had_backlog = time.time(), True
+            self._unheard = [command_topic(sender) for sender in self._settings.senders]
+            self._subscribe()
+
+    def _disconnected(self) -> None:
+        self.is_caught_up = self._was_refused = False
+        self._log.rarely("broker_disconnected")
+
+    def _subscribe(self) -> None:
+        self._was_refused = False
+        self._mqtt.subscribe([(topic, 1) for topic in self._unheard])
 
     def _subscribed(self, codes: list[ReasonCode]) -> None:
-        for sender, code in zip(self._settings.senders, codes, strict=False):
-            event = "subscription_refused" if code.is_failure else "subscribed"
-            self._log(event, topic=command_topic(sender))
+        self._had_backlog = True
+        for topic, code in zip(self._unheard.copy(), codes, strict=False):
+            if code.is_failure:
+                self._log.rarely("subscription_refused", topic=topic)
+            else:
+                self._unheard.remove(topic)
+                self._log("subscribed", topic=topic)
+        self._was_refused = bool(self._unheard)
+
+    def _catch_up(self) -> None:
+        if self._was_refused:
+            self._subscribe()
+        elif self._had_backlog:
+            self._had_backlog = False
+        elif not self._unheard:
+            # A broker must answer this, though we never subscribe to our own topic.
+            self._mqtt.unsubscribe(agent_topic(self._settings.agent, STATUS))
+
+    def _round_trip_ended(self) -> None:
+        self.is_caught_up = not (self._had_backlog or self._unheard)
 
     def _read_token(self) -> None:
         if self._settings.token_file:

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from wattlease.adapters.common.limit_link import MAX_MW
 from wattlease.adapters.dsx.signing import FlexKeys
-from wattlease.adapters.dsx.timeline import MAX_TARGETS, LoadTarget, TargetOrigin
+from wattlease.adapters.dsx.timeline import LoadTarget, TargetOrigin
 from wattlease.model.jobs import Name
 from wattlease.model.reserves import Zoned
 
@@ -83,7 +83,7 @@ class _TargetRequest(Struct):
 
 
 class _SetLoadTarget(Struct):
-    targets: Annotated[list[_TargetRequest], Meta(min_length=1, max_length=MAX_TARGETS)]
+    targets: Annotated[list[_TargetRequest], Meta(min_length=1)]
 
 
 def command_topic(sender: str) -> str:

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 MAX_TARGETS = 500
 """Still to come on one feed. A day of five-minute targets is 288."""
 REMEMBERED = 100
-"""How many of the newest messages are known by their ids. An older one is too late to count."""
+"""How many of the newest messages are known by their ids. So are those that share the oldest
+one's time, up to `MAX_TARGETS` in all."""
 NUMBER_GAP = 1000
 """Our limits' numbers are at least this far apart. A limit that is set by hand takes the next
 number, so it falls in the gap, and stands until our next."""
@@ -70,20 +71,28 @@ class FeedTimeline(Struct, frozen=True):
         return [replace(present, start_s=min(present.start_s, now_s)), *later]
 
     def is_news(self, origin: TargetOrigin) -> bool:
-        if len(self.seen) == REMEMBERED and origin.time_us <= self.seen[0].time_us:
-            return False
-        return all(known.id != origin.id for known in self.seen)
+        """Whether this message has surely not come before."""
+        forgotten = len(self.seen) >= REMEMBERED and origin.time_us < self.seen[0].time_us
+        return not (forgotten or self._has_seen(origin))
+
+    def _has_seen(self, origin: TargetOrigin) -> bool:
+        return any(known.id == origin.id for known in self.seen)
 
     def taking(self, new: Sequence[LoadTarget], now_s: float) -> "FeedTimeline":
-        """With the targets of one message. Raises `ValueError` if that makes too many."""
-        if not new or not self.is_news(origin := new[0].origin):
+        """With the targets of one message. Raises `ValueError` if that makes too many.
+
+        One that may be a repeat replaces only older messages' targets, so a repeat changes nothing.
+        """
+        if not new or self._has_seen(origin := new[0].origin):
             return self
-        targets = self.since(now_s)
-        for target in new:
-            targets = _overlaid(targets, target)
+        targets, is_news = self.since(now_s), self.is_news(origin)
+        for target in new[:MAX_TARGETS]:
+            targets = _overlaid(targets, target, wins_ties=is_news)
         targets = [target for target in targets if target.end_s > now_s]
-        if sum(target.origin.time_us > 0 for target in targets) > MAX_TARGETS:
+        if max(len(new), sum(target.origin.time_us > 0 for target in targets)) > MAX_TARGETS:
             raise ValueError(f"a feed would have more than {MAX_TARGETS} targets")
+        if not is_news and targets == self.since(now_s):
+            return self
         return replace(self, targets=tuple(targets), seen=self._seen_with(origin))
 
     def is_behind(self, number: int) -> bool:
@@ -107,15 +116,19 @@ class FeedTimeline(Struct, frozen=True):
     def outnumbered(self, number: int, send_again: bool) -> "FeedTimeline":
         """Another sender's limit has this number. It stands until our next, which outranks it."""
         number += NUMBER_GAP * send_again
-        return replace(self, limit=self.limit and replace(self.limit, number=number))
+        last = self.limit or NumberedLimit(number, inf, 0.0, TargetOrigin())
+        return replace(self, limit=replace(last, number=number))
 
     def _seen_with(self, origin: TargetOrigin) -> tuple[TargetOrigin, ...]:
-        return tuple(sorted((*self.seen, origin), key=lambda each: each.time_us)[-REMEMBERED:])
+        seen = sorted((*self.seen, origin), key=lambda each: each.time_us)[-MAX_TARGETS:]
+        oldest_us = seen[-REMEMBERED:][0].time_us
+        return tuple(each for each in seen if each.time_us >= oldest_us)
 
-    def advanced(self, now_s: float, deadline_s: float) -> "FeedTimeline":
+    def advanced(self, now_s: float, deadline_s: float, taken: float = inf) -> "FeedTimeline":
         """With a new `limit`, if another is called for or a new message has confirmed this one.
 
         A lower target is sent one deadline ahead, so that it is met when its interval starts.
+        `taken` is the highest number that the cluster has.
         """
         targets = tuple(self.since(now_s))
         near = (x for x in targets if x.start_s <= now_s + deadline_s)
@@ -125,19 +138,28 @@ class FeedTimeline(Struct, frozen=True):
             return self
         if last and (last.limit_mw, last.newest) == (target.limit_mw, newest):
             return self
-        called_s = target.start_s - (deadline_s if target.start_s > now_s else 0.0)
-        sent_s = min(max(called_s, newest.time_us / 1e6), now_s)
+        if target.limit_mw < (last.limit_mw if last else inf):
+            sent_s = max(target.start_s - deadline_s, target.origin.time_us / 1e6)
+        elif last and last.limit_mw == target.limit_mw and last.number > taken:
+            sent_s = last.sent_s
+        else:
+            called_s = target.start_s - (deadline_s if target.start_s > now_s else 0.0)
+            sent_s = max(called_s, newest.time_us / 1e6)
         number = max(newest.time_us, last.number + NUMBER_GAP if last else 0)
-        limit = NumberedLimit(number, target.limit_mw, sent_s, newest)
+        limit = NumberedLimit(number, target.limit_mw, min(sent_s, now_s), newest)
         return FeedTimeline(targets, self.seen, limit)
 
 
-def _overlaid(targets: list[LoadTarget], new: LoadTarget) -> list[LoadTarget]:
+def _overlaid(
+    targets: list[LoadTarget], new: LoadTarget, wins_ties: bool = True
+) -> list[LoadTarget]:
     """`new` takes those parts of its interval that no newer message has."""
 
     def gives_way(old: LoadTarget) -> bool:
         overlaps = old.start_s < new.end_s and new.start_s < old.end_s
-        return overlaps and old.origin.time_us <= new.origin.time_us
+        if old.origin.time_us == new.origin.time_us:
+            return overlaps and (wins_ties or old.origin == new.origin)
+        return overlaps and old.origin.time_us < new.origin.time_us
 
     result: list[LoadTarget] = []
     for covered, group in groupby(targets, gives_way):
