@@ -1,6 +1,7 @@
 # A pod stays sliced while it starts and while it is deleted, so both take longer. This lengthens
-# each new pod's grace period to match, and the probes that time its containers' starts. The times
-# that the pod asked for are kept in the annotations wattlease/grace-s and wattlease/start-s.
+# each new pod's grace period to match, the probes that time its containers' starts, and its probes'
+# timeouts. The times that the pod asked for are kept in the annotations wattlease/grace-s,
+# wattlease/start-s and wattlease/probe-s.
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicy
 metadata: {name: wattlease-grace}
@@ -47,6 +48,21 @@ spec:
         + it.probe.periodSeconds * it.probe.failureThreshold)).max()
     - name: toStartInSlices
       expression: int(double(variables.toStart) / variables.leastRun) + 4
+    - name: probesByKind  # A TCP probe is answered by the kernel, which is never stopped.
+      expression: >-
+        ['containers', 'initContainers'].map(kind, ['livenessProbe', 'readinessProbe', 'startupProbe'].map(
+          role, dyn(object).spec[?kind].orValue([]).transformList(
+            index, it, it[?role].hasValue() && !has(it[role].tcpSocket), {
+              'path': dyn('/spec/' + kind + '/' + string(index) + '/' + role + '/timeoutSeconds'),
+              'asked': dyn(it[role].timeoutSeconds),
+              'isHasty': dyn(role != 'startupProbe' && it[role].timeoutSeconds < (has(it[role].exec) ? 6 : 3))
+            })))
+    - name: probes
+      expression: >-
+        variables.probesByKind[0][0] + variables.probesByKind[0][1] + variables.probesByKind[0][2]
+        + variables.probesByKind[1][0] + variables.probesByKind[1][1] + variables.probesByKind[1][2]
+    - name: toAnswer
+      expression: variables.probes.map(it, int(it.asked)).max()
   # Each 4 s are for rounding, and for a clock that starts just as a stall begins.
   mutations:
     - patchType: JSONPatch
@@ -68,8 +84,16 @@ spec:
             ? JSONPatch{op: 'add', path: it.path + 'failureThreshold',
                 value: variables.toStartInSlices / it.probe.periodSeconds + 2}
             : JSONPatch{op: 'add', path: it.path + 'initialDelaySeconds', value: variables.toStartInSlices})
-          + variables.timed.filter(it, it.isStartup).map(it, JSONPatch{op: 'add', path: it.path + 'timeoutSeconds',
-              value: int(double(it.probe.timeoutSeconds) / (has(it.probe.exec) ? variables.leastRun : 1.0)) + 4})
+    # A pod that wants its answers within a stall or so is left as it is, and is only capped.
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          size(variables.probes) == 0 || variables.probes.exists(it, it.isHasty)
+          || object.metadata.?annotations[?'wattlease/probe-s'].hasValue() ? [] :
+          (has(object.metadata.annotations) ? [] : [JSONPatch{op: 'add', path: '/metadata/annotations', value: {}}])
+          + [JSONPatch{op: 'add', path: '/metadata/annotations/wattlease~1probe-s', value: string(variables.toAnswer)}]
+          + variables.probes.map(it, JSONPatch{op: 'add', path: it.path,
+              value: int(double(variables.toAnswer) / variables.leastRun) + 4})
 ---
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicyBinding

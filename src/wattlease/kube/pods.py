@@ -27,13 +27,13 @@ GANG_KEYS = (
 """Labels or annotations. The first that a pod has names its gang."""
 NO_GANG = "none"
 GANG_CHARS = 100
-ANSWER_S = 1.0
-"""The running time that a probe is taken to need: all of Kubernetes' default timeout."""
 GRACE_KEY = f"{OUR_KEYS}grace-s"
 """The running time that a pod needs to end in. An admission policy moves a new pod's grace period
 to this annotation, and gives it one that is long enough for as much running time in slices."""
 START_KEY = f"{OUR_KEYS}start-s"
 """The running time that its containers need to start in. The same policy lengthens their probes."""
+PROBE_KEY = f"{OUR_KEYS}probe-s"
+"""The running time that it needs to answer a probe in. The same policy lengthens their timeouts."""
 AT_ONCE_S = 1
 """A grace period of no more than this is how Kubernetes is told not to wait for a save."""
 
@@ -78,7 +78,7 @@ def objection(pod: Pod, pattern: Pattern, kubelet_grace_s: int | None = None) ->
     if cuts_short(kubelet_grace_s, grace_s):
         return f"to save in slices when its kubelet ends it, it needs kubelet_grace_s = {grace_s}"
     for container, _ in pod.lasting:
-        if lack := _probes_lack(container, pattern, grace_s) or _start_lack(
+        if lack := _probes_lack(pod, container, pattern, grace_s) or _start_lack(
             pod, container, pattern
         ):
             return f"a probe of {container.name} needs {lack}"
@@ -90,10 +90,10 @@ def cuts_short(given_s: float | None, needed_s: float) -> bool:
     return given_s is not None and AT_ONCE_S < given_s < needed_s
 
 
-def _probes_lack(container: PodContainer, pattern: Pattern, grace_s: int) -> str | None:
+def _probes_lack(pod: Pod, container: PodContainer, pattern: Pattern, grace_s: int) -> str | None:
     probes = container.liveness_probe, container.readiness_probe, container.startup_probe
     for probe in filter(None, probes):
-        if probe.timeout_seconds < (needed_s := least_timeout_s(probe, pattern)):
+        if probe.timeout_seconds < (needed_s := _least_timeout_s(pod, probe, pattern)):
             return f"timeoutSeconds: {needed_s}"
         if cuts_short(probe.termination_grace_period_seconds, grace_s):
             return f"terminationGracePeriodSeconds: {grace_s}"
@@ -133,12 +133,11 @@ def _in_slices_s(running_s: int, pattern: Pattern) -> int:
     return math.ceil(running_s / pattern.duty + pattern.period_s - pattern.run_s)
 
 
-def least_timeout_s(probe: ContainerProbe, pattern: Pattern) -> int:
-    """The kernel answers a TCP probe. A command is sliced too, and so takes several periods."""
+def _least_timeout_s(pod: Pod, probe: ContainerProbe, pattern: Pattern) -> int:
+    """The kernel answers a TCP probe. Any other may need all of the time that it asked for."""
     if probe.tcp_socket is not None:
         return 0
-    answer_s = ANSWER_S if probe.exec is None else ANSWER_S / pattern.duty
-    return math.ceil(pattern.period_s - pattern.run_s + answer_s)
+    return _in_slices_s(_annotated_s(pod, PROBE_KEY, probe.timeout_seconds), pattern)
 
 
 def _annotations_allow(annotations: dict[str, str], pattern: Pattern) -> bool:

@@ -254,6 +254,35 @@ def test_a_job_is_lent_the_time_that_it_waits_at_the_gate(rig):
     rig.until(lambda: get("job/timed")["spec"]["activeDeadlineSeconds"] == 100 + 300 + 60)
 
 
+@pytest.mark.parametrize("how", [(), ("--server-side", "--force-conflicts")])
+def test_a_job_keeps_its_loan_when_its_manifest_is_applied_again(rig, how):
+    def applied(own_s):
+        manifest = job("timed", pod_spec(SLEEP), activeDeadlineSeconds=own_s)
+        kubectl("apply", "-f-", *how, given=manifest)
+        return get("job/timed")["spec"]["activeDeadlineSeconds"]
+
+    applied(100)
+    rig.until(lambda: get("job/timed")["spec"]["activeDeadlineSeconds"] == 100 + 300)
+    assert [applied(100), applied(100), applied(1000)] == [400, 400, 1300]
+
+
+def test_a_new_pod_is_lent_the_time_to_answer_its_probes_unless_one_is_hasty(rig):
+    def made(timeout_s):
+        probes = {
+            "livenessProbe": {"exec": {"command": ["true"]}, "timeoutSeconds": 10},
+            "readinessProbe": {"httpGet": {"port": 80}, "timeoutSeconds": timeout_s},
+        }
+        new = pod("trial", pod_spec(SLEEP, probes))
+        return msgspec.convert(create(new, "--dry-run=server"), Pod)
+
+    rig.until(lambda: grace_of_a_new_pod(30)[1])
+    patient, hasty, pattern = made(3), made(2), pattern_of(JobSpec("w"))
+    assert patient.metadata.annotations["wattlease/probe-s"] == "10"
+    timeouts_s = [x.spec.containers[0].liveness_probe.timeout_seconds for x in (patient, hasty)]
+    assert timeouts_s == [44, 10]
+    assert not objection(patient, pattern) and "probe" in objection(hasty, pattern)
+
+
 def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):
     api = KubeApi(rig.kubeconfig)
     with pytest.raises(KubeRefusalError, match="403"):

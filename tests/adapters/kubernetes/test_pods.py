@@ -23,8 +23,8 @@ from wattlease.runner.pods import _pod_cgroups
 USUAL = pattern_of(JobSpec("w"))
 STARTED = "2027-01-01T00:00:00Z"
 PROBED = {
-    "container": {"startupProbe": {"failureThreshold": 14, "timeoutSeconds": 5}},
-    "annotations": {"wattlease/start-s": "30"},
+    "container": {"startupProbe": {"failureThreshold": 14, "timeoutSeconds": 8}},
+    "annotations": {"wattlease/start-s": "30", "wattlease/probe-s": "1"},
 }
 """Kubernetes' default startup probe, as the admission policy leaves it."""
 NODES = {f"g{number}": Processors(64, 8) for number in range(1, 6)}
@@ -103,7 +103,7 @@ def test_an_owners_pods_are_a_gang_unless_they_are_replicas_or_say_otherwise():
 
 
 @pytest.mark.parametrize("kind", ["livenessProbe", "readinessProbe", "startupProbe"])
-@pytest.mark.parametrize(("action", "least_s"), [("httpGet", 3), ("grpc", 3), ("exec", 6)])
+@pytest.mark.parametrize(("action", "least_s"), [("httpGet", 6), ("grpc", 6), ("exec", 6)])
 def test_a_probe_must_outlast_a_stall(kind, action, least_s):
     def probed(timeout_s, action=action):
         probe = {action: {}, "timeoutSeconds": timeout_s, "initialDelaySeconds": 124}
@@ -112,6 +112,23 @@ def test_a_probe_must_outlast_a_stall(kind, action, least_s):
     assert f"timeoutSeconds: {least_s}" in objection(probed(least_s - 1), USUAL)
     assert objection(probed(least_s), USUAL) is None
     assert objection(probed(1, "tcpSocket"), USUAL) is None
+
+
+@pytest.mark.parametrize("action", ["httpGet", "grpc", "exec"])
+@pytest.mark.parametrize("least_run", [0.01, 0.25, 0.9])
+@pytest.mark.parametrize("needs_s", [1, 3, 10])
+def test_a_sliced_pod_gets_all_its_time_to_answer_a_probe(action, least_run, needs_s):
+    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
+
+    def is_sliced(timeout_s, key="wattlease/probe-s"):
+        container = {"readinessProbe": {action: {}, "timeoutSeconds": timeout_s}}
+        needs = {key: str(needs_s), "wattlease/grace-s": "0"}
+        return objection(pod(container=container, annotations=needs), pattern) is None
+
+    shortest_s = bisect(range(10**5), False, key=is_sliced)
+    assert shortest_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
+    assert running_s(shortest_s, pattern) >= 0.95 * needs_s
+    assert not is_sliced(shortest_s, key="unsaid")
 
 
 @pytest.mark.parametrize(

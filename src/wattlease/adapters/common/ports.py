@@ -16,6 +16,8 @@ class HoldSpan(NamedTuple):
 class Needed(NamedTuple):
     """When the leader needs starts to be held."""
 
+    at: float
+    """The moment that stands for the leader's present in the spans."""
     events: list[HoldSpan]
     reserves: list[HoldSpan]
     """In these an event may begin at any moment, but none has built up a backlog."""
@@ -23,7 +25,7 @@ class Needed(NamedTuple):
     @classmethod
     def of(cls, answer: Holds, now: float) -> "Needed":
         """On the adapter's own clock."""
-        needed = cls([], [])
+        needed = cls(now, [], [])
         for hold in answer.holds:
             times = (now + (at - answer.at).total_seconds() for at in (hold.since, hold.until))
             (needed.reserves if hold.standing else needed.events).append(HoldSpan(*times))
@@ -32,6 +34,10 @@ class Needed(NamedTuple):
     @property
     def spans(self) -> list[HoldSpan]:
         return self.events + self.reserves
+
+    def holds_for_event(self, now: float) -> bool:
+        """Another thread may have heard this after the caller's `now`."""
+        return any(span.since <= max(now, self.at) for span in self.events)
 
 
 class ClusterApi(Protocol):

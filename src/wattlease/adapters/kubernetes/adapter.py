@@ -127,7 +127,7 @@ class PodPass:
         unlendable = self._lend(timed, busy, needed is not None, now)
         if needed is None or unlendable is None:
             return
-        holding = any(span.since <= now for span in needed.events)
+        holding = needed.holds_for_event(now)
         with trying("register_jobs", now):
             self._registry.update(
                 lambda known: self._tenants.parts(placed, nodes, unlendable, known, holding, now),

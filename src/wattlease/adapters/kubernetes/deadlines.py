@@ -13,6 +13,8 @@ from wattlease.kube.objects import BatchJob
 from wattlease.kube.pods import OUR_KEYS
 
 LENT, PAID_UNTIL = f"{OUR_KEYS}lent-s", f"{OUR_KEYS}paid-until"
+RAISED_TO = f"{OUR_KEYS}raised-to-s"
+"""The deadline with the loans in it. Annotations outlive a `kubectl apply`, and deadlines don't."""
 LOANS_PER_PASS = 200
 RETRY_S = 30.0
 
@@ -62,12 +64,13 @@ class JobDeadlines:
             debt = self._lost.debt(uid, paid_until[uid], now)
             # Kubernetes gives no overtime, so the first loan is one that outlasts a dead adapter.
             overtime_s = 0 if _number(job, LENT) else round(LEAST_OVERTIME_S)
-            if (debt or overtime_s) and room and uid not in self._refused_at:
+            is_short = bool(overtime_s or _taken_back_s(job))
+            if (debt or is_short) and room and uid not in self._refused_at:
                 room -= 1
-                minutes, until = debt or (0, 0)
+                minutes, until = debt or (0, paid_until[uid])
                 if self._raise(job, overtime_s + 60 * minutes, until, now):
-                    paid_until[uid], overtime_s = until, 0
-            if overtime_s or uid in self._refused_at:
+                    paid_until[uid], is_short = until, False
+            if is_short or uid in self._refused_at:
                 unlendable.update(facts.gang for facts in pods)
         self._lost.keep_only({uid: float(at) for uid, at in paid_until.items()}, now)
         return unlendable
@@ -75,8 +78,9 @@ class JobDeadlines:
     def _raise(self, job: BatchJob, by_s: int, paid_until: int, now: float) -> bool:
         """The notes change with the deadline, so a patch that is sent twice lends only once."""
         name, namespace = job.metadata.name, job.metadata.namespace
-        notes = {LENT: str(_number(job, LENT) + by_s), PAID_UNTIL: str(paid_until)}
-        deadline_s = (job.spec.active_deadline_seconds or 0) + by_s
+        deadline_s = (job.spec.active_deadline_seconds or 0) + _taken_back_s(job) + by_s
+        noted = {LENT: _number(job, LENT) + by_s, PAID_UNTIL: paid_until, RAISED_TO: deadline_s}
+        notes = {key: str(number) for key, number in noted.items()}
         change = {"metadata": {"annotations": notes}, "spec": {"activeDeadlineSeconds": deadline_s}}
         try:
             self._api.patch(f"/apis/batch/v1/namespaces/{namespace}/jobs/{name}", change)
@@ -90,6 +94,12 @@ class JobDeadlines:
             return False
         self._log("lent", job=f"{namespace}/{name}", seconds=by_s)
         return True
+
+
+def _taken_back_s(job: BatchJob) -> int:
+    """A deadline that somebody else has set is the Job's own, and lacks all that it was lent."""
+    is_ours = _number(job, RAISED_TO) in (0, job.spec.active_deadline_seconds)
+    return 0 if is_ours else _number(job, LENT)
 
 
 def _number(job: BatchJob, key: str) -> int:

@@ -75,7 +75,7 @@ class Starts:
         self._holds = Reserver(slurm, log, OUR_PREFIX)
         self._places = Reserver(slurm, log, PLACE_PREFIX)
         self._stairs = Reserver(slurm, log, STAIR_PREFIX)
-        self._needed = Needed([], [])
+        self._needed = Needed(0.0, [], [])
         self._servers: frozenset[str] = frozenset()
         self._opened: set[str] = set()
         self._gate = gate
