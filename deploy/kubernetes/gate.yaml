@@ -24,10 +24,11 @@ spec:
     - name: lacks-the-gate
       expression: "!object.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')"
   mutations:
-    - patchType: ApplyConfiguration
-      applyConfiguration:
+    - patchType: JSONPatch  # An ApplyConfiguration fails on a pod that names a variable twice.
+      jsonPatch:
         expression: >-
-          Object{spec: Object.spec{schedulingGates: [Object.spec.schedulingGates{name: 'wattlease/power'}]}}
+          (has(object.spec.schedulingGates) ? [] : [JSONPatch{op: 'add', path: '/spec/schedulingGates', value: []}])
+          + [JSONPatch{op: 'add', path: '/spec/schedulingGates/-', value: {'name': 'wattlease/power'}}]
 ---
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicyBinding
@@ -36,7 +37,8 @@ spec:
   policyName: wattlease-gate
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
-# While the gate is closed, a pod's owner can neither take it off nor change how the pod is paused.
+# While the gate is closed, a pod's owner cannot take it off, change how the pod is paused, or give
+# the pod more CPUs.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata: {name: wattlease-guard}
@@ -48,7 +50,7 @@ spec:
       matchExpressions:
         - {key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, wattlease]}
     resourceRules:
-      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [UPDATE]}
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods, pods/resize], operations: [UPDATE]}
   matchConditions:
     - name: gate-is-closed
       expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
@@ -68,6 +70,11 @@ spec:
         has(object.spec.activeDeadlineSeconds) == has(oldObject.spec.activeDeadlineSeconds)
         && (!object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node'])
         || oldObject.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node']))
+    - message: a promise to the grid counts on this pod's limit on CPUs, so make a new pod to have more
+      expression: >-
+        ['containers', 'initContainers'].all(kind, dyn(oldObject).spec[?kind].orValue([]).all(index, old,
+        !old.?resources.?limits.?cpu.hasValue() || !quantity(string(
+        dyn(object).spec[kind][index].?resources.?limits.?cpu.orValue('1M'))).isGreaterThan(quantity(string(old.resources.limits.cpu)))))
     - message: a promise to the grid counts on slicing this pod with the gang that it is in
       expression: >-
         oldObject.spec.?nodeName.orValue('') == '' || ['wattlease/gang', 'kueue.x-k8s.io/pod-group-name',

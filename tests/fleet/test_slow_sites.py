@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.fleet.live import SERVERS, LiveFleet
+from wattlease.api.errors import ApiError
 from wattlease.client.link import HttpAnswer
 from wattlease.control.shares.outlook import HINTS_STAND_S_A_SERVER, Outlooks
 from wattlease.daemons.site_clients import SiteClients
@@ -91,3 +92,24 @@ async def repeat_a_share():
     clients.ask(3, share, urgent=True)
     assert await answered.get() == 3
     clients.follow({})
+
+
+@pytest.mark.parametrize(
+    ("code", "meaning"),
+    [("unauthorized", "unauthorized"), ("conflict", "conflict"), ("over_limit", "invalid")],
+)
+def test_the_fleet_hears_over_a_real_link_that_a_site_has_shut_it_out(code, meaning):
+    class RefusingLink(HeldLink):
+        async def send(self, address, message):
+            return HttpAnswer(ApiError(code, "no"), None)
+
+    async def poll():
+        answers = asyncio.Queue()
+        clients = SiteClients(lambda *_: RefusingLink(), lambda _, it: answers.put_nowait(it))
+        clients.follow({"a": api.JoinSite(name="a", controllers=("a:1",), token="t", authority="")})
+        clients.ask(0, api.GetOutlook("f", "a"), urgent=False)
+        answer = await answers.get()
+        clients.follow({})
+        return answer
+
+    assert asyncio.run(poll()).code == meaning

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from wattlease.api.errors import ApiError
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.client.link import HttpLink, Trust
-from wattlease.model.api import JoinSite, Outcome, Problem, ShareRequest
+from wattlease.model.api import JoinSite, Outcome, Problem, ProblemCode, ShareRequest
 from wattlease.security.profile import CURVE
 from wattlease.system import addresses
 from wattlease.system.service import start_task
@@ -18,6 +18,15 @@ HEDGE_S = 0.4
 """A far site that is well answers sooner. Asking all sites twice would swamp the fleet's leader."""
 WARM_EVERY_S = 5.0
 """Followers keep their connections open too, since a handshake would cost two round trips."""
+
+_MEANINGS: dict[str, ProblemCode] = {
+    "unavailable": "unavailable",
+    "rate_limited": "unavailable",
+    "unauthorized": "unauthorized",
+    "forbidden": "unauthorized",
+    "conflict": "conflict",
+}
+"""The fleet tells a site that is only busy from one that has shut it out."""
 
 OpenSiteLink = Callable[[str, Trust], HttpLink]
 
@@ -128,5 +137,4 @@ async def _outcome(client: AsyncClient, request: ShareRequest) -> Outcome:
     try:
         return await client.call(request)
     except ApiError as error:
-        passing = error.code in ("unavailable", "rate_limited")
-        return Problem("unavailable" if passing else "invalid", error.message)
+        return Problem(_MEANINGS.get(error.code, "invalid"), error.message)

@@ -96,6 +96,12 @@ def test_a_bad_setpoint_gets_its_error_and_leaves_the_limit(its):
     assert "19.9999 MW is not between 20 and" in its.lines.of("setpoint_refused")[0]["why"]
 
 
+def test_a_latch_that_is_to_operate_no_times_lifts_nothing(its):
+    assert its.wire.set(20_000) == Status.SUCCESS
+    latch_on = bytes([12, 1, 0x17, 1, 0, 3, 0]) + bytes(9)
+    assert its.wire.ask(DIRECT, latch_on)[-1] == Status.NOT_SUPPORTED and its.cluster.taken == [20]
+
+
 def test_what_the_cluster_has_not_confirmed_is_no_success(its):
     for code, status in [("forbidden", Status.NOT_AUTHORIZED), ("conflict", Status.BLOCKED)]:
         its.cluster.error = ApiError(code, "no")

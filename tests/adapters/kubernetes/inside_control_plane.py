@@ -1,5 +1,6 @@
 """The adapter with a real API server and a fake leader. `real_clusters.py` runs these."""
 
+import json
 import subprocess
 import sys
 import time
@@ -236,6 +237,24 @@ def test_an_owner_can_neither_take_the_gate_off_nor_opt_out_while_it_is_closed(r
     assert "until the site has power" in eventually(lambda: refusal(*removal))
     assert "a promise" in refusal("annotate", "pod/held", "wattlease/pause=never")
     assert refusal("annotate", "pod/held", "note=mine") is None
+
+
+def test_a_pod_that_names_a_variable_twice_is_gated_like_any_other(rig):
+    rig.close_gate()
+    twice = [{"name": "LEVEL", "value": value} for value in ("info", "debug")]
+    assert gates_of_a_new_pod(container={"env": twice}) == ["wattlease/power"]
+
+
+def test_while_the_gate_is_closed_no_pod_may_be_resized_to_more_cpus(rig):
+    def resize(cpu):
+        change = {"spec": {"containers": [{"name": "main", "resources": {"limits": {"cpu": cpu}}}]}}
+        return refusal("patch", "pod/small", "--subresource=resize", f"-p{json.dumps(change)}")
+
+    create(pod("small", pod_spec(SLEEP, schedulingGates=[{"name": "theirs"}])))
+    eventually(lambda: resize("2") is None)
+    rig.close_gate()
+    assert "limit on CPUs" in eventually(lambda: resize("2"))
+    assert resize("20m") is None
 
 
 def test_with_no_adapter_the_gate_stays_closed_until_one_command_lifts_it(rig):

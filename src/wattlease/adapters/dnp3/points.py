@@ -95,6 +95,9 @@ class LimitOutstation(DerOutstation):
     def operate(self, controls: Sequence[Control]) -> Sequence[CommandStatus]:
         if len(controls) > len(self._settings.standing_limits):  # Each may wait for seconds.
             return [CommandStatus.TOO_MANY_OPS] * len(controls)
+        if any(getattr(control.command, "count", 1) == 0 for control in controls):
+            # The count is how often a relay is to operate, and the library ignores it.
+            return [CommandStatus.NOT_SUPPORTED] * len(controls)
         if any(control.function is FunctionCode.DIRECT_OPERATE_NR for control in controls):
             # The library would still take the request before this one for the last, and answer
             # another just like it with "success" from memory.

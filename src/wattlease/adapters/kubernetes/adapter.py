@@ -123,7 +123,7 @@ class PodPass:
         waiting = self._survey(unplaced, busy, now)
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
-        timed = TimedJobs(mirrors.jobs.current(), pods)
+        timed = TimedJobs(mirrors.jobs.current(), pods, waiting)
         unlendable = self._lend(timed, busy, needed is not None, now)
         if needed is None or unlendable is None:
             return
