@@ -8,10 +8,7 @@ from msgspec.structs import replace
 from wattlease.config.sitefile.document import SiteFileError
 from wattlease.config.sitefile.reader import load
 from wattlease.config.sitefile.writer import dumps
-from wattlease.ledger.entries import InventoryChanged
 from wattlease.model import packing
-from wattlease.model.formats import TooNewError
-from wattlease.model.release import THIS
 
 
 @pytest.fixture(scope="module")
@@ -39,12 +36,3 @@ def test_it_survives_an_export_and_the_log(tmp_path, site, typed):
 def test_a_limit_that_cannot_be_kept_is_refused(tmp_path, site, typed, cause):
     with pytest.raises(SiteFileError, match=cause):
         read(tmp_path, f"ramp_mw_per_min = {typed}\n{dumps(site)}")
-
-
-def test_it_cannot_be_logged_while_the_last_release_may_lead(site):
-    def logged(changed):
-        return THIS.as_held_in(4, InventoryChanged(1, packing.pack(changed), {}, ""))
-
-    logged(site)
-    with pytest.raises(TooNewError, match="ramp_mw_per_min"):
-        logged(replace(site, ramp_mw_per_min=5.0))

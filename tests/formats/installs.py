@@ -15,6 +15,7 @@ RELEASE_0_1 = "53c26d28179f316f713412383d1f06147108543c"
 RELEASE_0_2 = "ea7616f987b9dfbbfbf25dbd4be0e4b9953e7b24"
 RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
 RELEASE_0_4 = "04854c51c4d8019c5772c49fb296d55bf14e24ba"
+RELEASE_0_5 = "7eb238915367a3b8dbbcdf85075a1c95c5e62ae4"
 NO_HISTORY = (
     "the upgrade from an earlier release was not tested: it needs git, and a clone with its history"
 )

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.simulated import Simulated
 from tests.formats.plain import differences, plain
+from tests.formats.trimmed import take_as_later
 from wattlease.ledger.state import decode
 from wattlease.model import api
 from wattlease.model.formats import ProductRelease, TooNewError, format_of
@@ -18,13 +19,6 @@ from wattlease_lab.scenario.genesis import Genesis
 
 STRAYS, RESTORES = [14, 33, 49], [4, 40, 96]
 """The first seeds in which a gang cannot reach the stores, and in which the log is restored."""
-
-
-def plan_of(seed):
-    """A plan's first jobs are put straight into the ledger, so none may need a later format."""
-    return draw_plan(
-        seed, without=("unmodified", "queues", "worse_hardware", "told_programs", "spread_jobs")
-    )
 
 
 def seeds(quick, slow):
@@ -62,43 +56,22 @@ def check(plan, held):
 
 
 @pytest.mark.parametrize("seed", seeds([1, 2], sorted({*range(3, 13), *STRAYS, *RESTORES})))
-def test_promises_are_kept_in_format_4_and_a_snapshot_loses_nothing(seed, monkeypatch):
-    hold_at(monkeypatch, 4)
-    check(plan_of(seed), 4)
-
-
-@pytest.mark.parametrize("seed", [1, 2, 3, 4])
 def test_promises_are_kept_in_format_5_and_a_snapshot_loses_nothing(seed, monkeypatch):
     hold_at(monkeypatch, 5)
     check(draw_plan(seed), 5)
 
 
 def test_a_request_that_needs_the_new_format_says_so(monkeypatch):
-    hold_at(monkeypatch, 4)
+    take_as_later(monkeypatch, ExitCheckpoint="check")
+    hold_at(monkeypatch, 5)
     rule = ExitCheckpoint(("*",), ("resume",), signal="USR1", check=("check",))
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=rule)))
     assert "finish the upgrade first" in problem.message and "check" in problem.message
 
 
-def test_a_booking_of_0_4_0_is_fixed_in_the_log_so_that_no_older_leader_deepens_it(monkeypatch):
-    hold_at(monkeypatch, 4)
-    site = Simulated()
-    booking = api.EventRequest("e", 10, 60, drop_mw=0.001, start=site.world.calendar(600))
-    assert site.ask(api.SubmitEvent(booking))["result"] == "accepted"
-    site.world.run_for(1)
-    events = [each.core.ledger.state.events["e"] for each in site.cluster.controllers]
-    for event in events:
-        event.fallen_w = None  # As 0.4.0 books it: to be set from the load at its start.
-    site.world.run_for(1)
-    assert [event.fallen_w for event in events] == [0.0] * len(events)
-
-    assert site.ask(api.AmendEvent("e", 1, start=site.world.calendar(900)))["accepted"]
-    site.world.run_for(1)
-    assert [event.fallen_w for event in events] == [0.0] * len(events)
-
-
 def test_an_event_on_a_rack_is_not_taken_for_one_on_its_hall(monkeypatch):
-    hold_at(monkeypatch, 4)
+    take_as_later(monkeypatch, EventRequest="rack")
+    hold_at(monkeypatch, 5)
     trial = api.EventRequest("e", 10, 60, drop_mw=0.001, hall="0", rack="0-gpu-0")
     problem = Simulated().ask(api.SubmitEvent(trial))
     assert "finish the upgrade first" in problem.message and "rack" in problem.message

@@ -1,4 +1,4 @@
-"""A paused job passes between the runner of 0.4.0 and this one, with its keeper and its slicers."""
+"""A paused job passes from an earlier release's runner to this one, with its keeper and slicers."""
 
 import shutil
 import subprocess
@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.formats.installs import NO_HISTORY, RELEASE_0_4, Install, in_history
+from tests.formats.installs import NO_HISTORY, RELEASE_0_4, RELEASE_0_5, Install, in_history
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still
 from tests.runner.slices import slicers
@@ -28,11 +28,12 @@ start = msgspec.json.decode(sys.argv[3], type=Start)
 
 
 class Server:
-    def __init__(self, yard, folder, how):  # noqa: F811
-        self.yard, self.how, self.release = yard, how, Install(folder).put_commit(RELEASE_0_4)
+    def __init__(self, yard, folder, how, in_use=4):  # noqa: F811
+        commit = {4: RELEASE_0_4, 5: RELEASE_0_5}[in_use]
+        self.yard, self.how, self.release = yard, how, Install(folder).put_commit(commit)
         self.places = yard.folder / "a", yard.folder / "launched"
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
-        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, format=4)
+        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, format=in_use)
 
     def old(self, code):
         start = msgspec.json.encode(self.start)
@@ -43,6 +44,25 @@ class Server:
     def new(self):
         self.yard.runners[:] = [ProcessRunner(self.places[0], "a", launched=self.places[1])]
         return self.yard.runners[0]
+
+    def adopt_paused(self):
+        library = self.yard.folder / "lib/wattlease/job"
+        shutil.copytree(self.release.source / "wattlease/job", library, dirs_exist_ok=True)
+        self.old("runner.launch(start); runner.scan()")
+        assert self.runs(self.new())
+        self.old("runner.pause()")
+        (runner := self.new()).follow_format(5)
+        assert scan(runner).paused and eventually(lambda: self.is_held(runner))
+        return runner
+
+    def check_orders(self, runner):
+        pause(runner)
+        assert eventually(lambda: self.is_held(runner))
+        runner.resume()
+        runner.save(1, hold=True)
+        assert snapshot(runner, 1).progress_s > 0
+        runner.release()
+        assert self.runs(runner)
 
     def slicers(self):
         return {each.pid: each.name for each in slicers(self.yard.folder)}
@@ -59,29 +79,26 @@ class Server:
 @each_pause
 def test_a_job_that_0_4_0_paused_is_adopted_and_moved_to_memory(yard, tmp_path, how):  # noqa: F811
     server = Server(yard, tmp_path, how)
-    library = yard.folder / "lib/wattlease/job"
-    shutil.copytree(server.release.source / "wattlease/job", library, dirs_exist_ok=True)
-    server.old("runner.launch(start); runner.scan()")
-    assert server.runs(server.new())
-    server.old("runner.pause()")
-    (runner := server.new()).follow_format(5)
-    assert scan(runner).paused and eventually(lambda: server.is_held(runner))
+    runner = server.adopt_paused()
     old_slicers = server.slicers().keys()
     runner.resume()
     eventually(lambda: scan(runner) and not old_slicers & server.slicers().keys())
     assert (yard.folder / "a/ranks/1-1/paused").is_symlink() and server.runs(runner)
-    pause(runner)
-    assert eventually(lambda: server.is_held(runner))
-    runner.resume()
-    runner.save(1, hold=True)
-    assert snapshot(runner, 1).progress_s > 0
-    runner.release()
-    assert server.runs(runner)
+    server.check_orders(runner)
 
 
 @each_pause
-def test_0_4_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how)
+def test_a_job_that_0_5_0_paused_is_adopted(yard, tmp_path, how):  # noqa: F811
+    server = Server(yard, tmp_path, how, in_use=5)
+    runner = server.adopt_paused()
+    runner.resume()
+    assert server.runs(runner)
+    server.check_orders(runner)
+
+
+@each_pause
+def test_0_5_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_path, how):  # noqa: F811
+    server = Server(yard, tmp_path, how, in_use=5)
     (runner := server.new()).launch(server.start)
     assert scan(runner) and server.runs(runner)
     server.old("runner.pause()")

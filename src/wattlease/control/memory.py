@@ -112,48 +112,38 @@ class Memory:
 
     @property
     def is_logged(self) -> bool:
-        """False during an upgrade from the last release, whose log has no place for it."""
         return self._ledger.state.format >= MEMORY_FROM_FORMAT
 
     def act_for(self, event: str, more: Preparations) -> None:
         """Call it before the deed, so that no log has the deed without it."""
         if event not in self.acting or not self.acting[event].has(more):
             self.acting.setdefault(event, Preparations()).add(more)
-            if self.is_logged:
-                self._decisions.append(ActedFor(event, more))
+            self._decisions.append(ActedFor(event, more))
 
     def grant(self, request: ReserveStart, then: Callable[[bool], None]) -> None:
         """`then` is told whether every successor will know, which no scheduler may act before."""
-        if self.is_logged:
-            self._decisions.append(
-                StartGranted(request), "", lambda: then(True), lambda: then(False)
-            )
-        else:
-            then(True)
+        self._decisions.append(StartGranted(request), "", lambda: then(True), lambda: then(False))
 
     def note_stray_step(self, step_w: float) -> None:
         """The log has a little more than was seen, so that meters' noise makes few entries."""
         logged_w = self._ledger.state.memory.stray_step_w
-        if self.is_logged and not logged_w / 2 <= step_w <= logged_w:
+        if not logged_w / 2 <= step_w <= logged_w:
             self._decisions.decide(StraysStepped, StraysStepped(STRAY_MARGIN * step_w))
 
     def note_swings(self, seen: dict[int, SeenSwing]) -> None:
-        if self.is_logged and seen != self._ledger.state.memory.swings:
+        if seen != self._ledger.state.memory.swings:
             self._decisions.decide(SwingsSeen, SwingsSeen(seen))
 
     def note_catch_ups(self, catch_ups: list[LoggedCatchUp], within_w: float) -> None:
         """One is logged when it begins, when it ends, and when its aim has moved by `within_w`."""
         logged_w = {x.limit: x.aim_w for x in self._ledger.state.memory.catch_ups or ()}
-        if self.is_logged and (
-            logged_w.keys() != {x.limit for x in catch_ups}
-            or any(abs(x.aim_w - logged_w[x.limit]) > within_w for x in catch_ups)
+        if logged_w.keys() != {x.limit for x in catch_ups} or any(
+            abs(x.aim_w - logged_w[x.limit]) > within_w for x in catch_ups
         ):
             self._decisions.decide(CatchUpsSet, CatchUpsSet(catch_ups))
 
     def tick(self) -> None:
         """Log whatever the ledger lacks: the log may have been busy, or the event not yet in it."""
-        if not self.is_logged:
-            return
         logged = self._ledger.state.memory
         for name, done in self.acting.items():
             known = logged.acting.get(name)

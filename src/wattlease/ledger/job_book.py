@@ -32,7 +32,7 @@ def is_next_revision(old: JobSpec, new: JobSpec) -> bool:
 
 
 def _spec_bytes(job: JobRecord) -> int:
-    """As 0.4.0 counts it, so that controllers of both releases forget the same jobs."""
+    """As earlier releases count it, so that every reader of a log forgets the same jobs."""
     fields = msgspec.to_builtins(job.spec)
     if job.spec.pause == "never":
         del fields["pause"]
@@ -237,7 +237,7 @@ class JobBook:
     def _vacate(self, servers: tuple[str, ...], record: entries.Record) -> None:
         for name in servers:
             del self.job_on[name]
-        if self.state.format >= MEMORY_FROM_FORMAT:
+        if record.format >= MEMORY_FROM_FORMAT:
             self.state.memory.vacate(servers, record.at)
 
     def _stop(self, job: JobRecord, stopping: entries.JobStopping, record: entries.Record) -> None:

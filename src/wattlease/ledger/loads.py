@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from msgspec import Struct, field
 
-LOADS_FROM_FORMAT = 5
 Key = TypeVar("Key")
 
 

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec import Raw, Struct, msgpack
 
-FIRST_ROLLING_FORMAT = 4
+FIRST_ROLLING_FORMAT = 5
 """Earlier formats are only read from disks. Their daemons cannot run beside this release's."""
 
 Kind = TypeVar("Kind")

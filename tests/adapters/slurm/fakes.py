@@ -252,7 +252,6 @@ class FakeCluster:
         self.deadline_s = 0.0
         self.capped: set[str] = set()
         self.grants = 0
-        self.format = 5
         self.most_servers = 5
         self.asked: list[tuple] = []
         self.reserved: list[tuple[str, int]] = []
@@ -313,10 +312,7 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        versions = SimpleNamespace(format=self.format)
-        return SimpleNamespace(
-            at=at, events=events, versions=versions, standing_limits=self.standing_limits
-        )
+        return SimpleNamespace(at=at, events=events, standing_limits=self.standing_limits)
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()

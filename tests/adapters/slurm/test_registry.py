@@ -189,12 +189,11 @@ def teams(world):
     return {view.servers[0]: view.team for view in world.cluster.live}
 
 
-def test_a_jobs_account_is_its_team_once_the_upgrade_is_over(world):
-    world.cluster.format = 4
+def test_a_jobs_account_is_its_team_unless_it_was_registered_with_none(world):
     world.slurm.add(1, "g1", account="vision")
+    world.cluster.submit_job("old", JobSpec("train", external="slurm:1"), ("g1",))
     world.run(2)
     (before,) = world.cluster.live
-    world.cluster.format = 5
     world.slurm.add(2, "g2", account="vision")
     world.slurm.add(3, "g3", account="(null)")
     world.run(20)

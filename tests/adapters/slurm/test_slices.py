@@ -93,14 +93,10 @@ def test_newcomers_in_an_event_thaw_nobody_and_no_gang_is_sliced_at_two_phases(w
     assert world.sliced() == {"g1": ["1", "2", "5", "6", "7"], "g2": ["3", "4", "7"]}
 
 
-def test_jobs_that_an_earlier_release_tied_stay_so_until_the_upgrade_is_over(world):
+def test_jobs_that_an_earlier_release_tied_become_tenants(world):
     world.slurm.add(1, "g1")
     world.slurm.add(2, "g1")
     world.cluster.submit_job("old", JobSpec("train", external="slurm:1,2"), ("g1",))
-    world.cluster.format = 4
-    world.run(3)
-    assert world.registered() == [("slurm:1,2", "g1", "slice")]
-    world.cluster.format = 5
     world.run(2)
     assert world.registered() == [("slurm:@on-g1", "g1", "slice")]
 

@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
+from wattlease.ledger.migrations.old_entries import migrate_snapshot
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 SERVERS = 40
+SAVE_S = 300
 
 
 def site(pause):
@@ -21,6 +23,7 @@ def upgrade_the_leader(live):
     for controller in live.cluster.controllers:
         state, allocations = controller.core.ledger.state, controller.core._allocations
         state.format, state.cap_speeds = 4, {}
+        migrate_snapshot(state)
         for job in (job for job in state.jobs.values() if job.number % 10):
             job.stop = None
             allocations._own_stop[:, allocations.servers_of[job.number][0]] = np.nan
@@ -54,4 +57,6 @@ def test_those_jobs_are_then_measured_themselves():
     live.wait(5)
     live.settle()
     assert live.leader.ledger.state.last_sampled == SERVERS
+    assert live.status().stops[0].jobs_measured >= SERVERS - 1
+    live.wait(SAVE_S)  # One job at a time is saving, and is measured only after that.
     assert live.status().stops[0].jobs_measured == SERVERS

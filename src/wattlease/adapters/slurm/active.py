@@ -16,9 +16,7 @@ from wattlease.adapters.slurm.registration import SlurmRegistry
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
 from wattlease.adapters.slurm.starts import Starts
 from wattlease.adapters.slurm.view import SlurmView
-from wattlease.model.jobs import TENANTS_FROM_FORMAT
 from wattlease.model.site import Site
-from wattlease.model.views import Status
 from wattlease.runner.slurm import PREFIX
 
 POLICY_S = 60.0
@@ -112,7 +110,7 @@ class ActiveAdapter:
         if status is None:
             return
         with trying("register_jobs", now):
-            self._register(view, ours, status)
+            self._register(view, ours)
         if holds is not None:
             with trying("admit_jobs", now):
                 self._starts.admit(holds, self._registry.registered(), view)
@@ -123,11 +121,10 @@ class ActiveAdapter:
         self.heard_at = view.now
         return Needed.of(answer, view.now)
 
-    def _register(self, view: SlurmView, ours: list[QueueEntry], status: Status) -> None:
+    def _register(self, view: SlurmView, ours: list[QueueEntry]) -> None:
         """No promise may count on slowing a job until Slurm has been seen to take a loan for it."""
         starts, untried = self._starts, self._limits.untried(view, ours)
         untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
-        may_share = status.versions is None or status.versions.format >= TENANTS_FROM_FORMAT
         spared = self._limits.spared(view)
-        running = RunningJobs(view.jobs, view.ending, spared, starts.in_event, may_share)
+        running = RunningJobs(view.jobs, view.ending, spared, starts.in_event)
         self._registry.follow(running, untried, starts.starting, starts.next_at, view.now)

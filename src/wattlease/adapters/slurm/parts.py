@@ -31,8 +31,6 @@ class RunningJobs:
     """The ids of those that must not be slowed."""
     holding: bool
     """An event is near or in force, so no job may be thawed."""
-    may_share: bool = True
-    """False during an upgrade from a release that knows no tenants, and no teams."""
 
 
 def named_jobs(spec: JobSpec) -> Collection[str]:
@@ -61,7 +59,7 @@ class SlurmParts:
         for job in jobs:
             nodes, spared = [x for x in job.nodes if x not in taken], job.id in running.spared
             sliceable = self._rules.pause(job) != "never" and not (job.suspended or spared)
-            team = job.account if running.may_share and job.account != NO_ACCOUNT else ""
+            team = job.account if job.account != NO_ACCOUNT else ""
             if job.het_id or not shared.isdisjoint(nodes):
                 # A part that is kept whole has a phase of its own.
                 sliceable = (sliceable or job.ending) and job.id not in in_whole
@@ -70,8 +68,7 @@ class SlurmParts:
                 tenants.append(Tenant(job.id, job.whole, shares, *terms))
             else:
                 yield from self._own_parts(job, nodes, sliceable, spared, team)
-        if running.may_share:
-            yield from self._shared.parts(tenants, kept_on)
+        yield from self._shared.parts(tenants, kept_on)
 
     def _own_parts(
         self, job: QueueEntry, nodes: list[str], sliceable: bool, spared: bool, team: str
@@ -124,8 +121,7 @@ def _kept(running: RunningJobs, registered: Collection[JobPart]) -> Iterator[Job
     spared_nodes = {node for id in running.spared for node in nodes_of.get(id, ())}
     for part in registered:
         ids = set(named_jobs(part.spec))
-        awaits_upgrade = len(ids) > 1 and not running.may_share
-        if not (running.holding or awaits_upgrade or ids & ending):
+        if not (running.holding or ids & ending):
             continue
         if ids.intersection(running.spared) or (
             part.spec.tenants and spared_nodes & {*part.servers}

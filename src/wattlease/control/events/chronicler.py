@@ -14,7 +14,6 @@ from wattlease.ledger.entries import HourNoted
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import OFFER_DEADLINES_S
 
-FIRST_FORMAT = 5
 SAMPLE_S = 5
 OFFER_S = 60.0
 """One deadline is looked at in this time, since each costs about as much as a round."""
@@ -34,7 +33,7 @@ class Chronicler:
     def tick(self, snapshot: SiteSnapshot, routine_waits: bool) -> None:
         """While `routine_waits` for an event, the leader's time is the grid's."""
         now = snapshot.now
-        if now < self._sampled_at + SAMPLE_S or self._ledger.state.format < FIRST_FORMAT:
+        if now < self._sampled_at + SAMPLE_S:
             return
         elapsed_s = int(now - self._sampled_at)
         self._sampled_at += elapsed_s

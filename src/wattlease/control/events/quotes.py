@@ -34,7 +34,7 @@ class Quotes:
     def __init__(
         self, inventory: Inventory, memory: Memory, decisions: Decisions, clock: CalendarClock
     ) -> None:
-        self._halls, self._memory, self._decisions = inventory.site.halls, memory, decisions
+        self._halls, self._decisions = inventory.site.halls, decisions
         self._ended_w: defaultdict[int, deque[tuple[LeaseTime, float]]] = defaultdict(deque)
         self._logged_w: dict[int, tuple[LeaseTime, float]] = {}
         self._waiting: dict[int, list[Waiter]] = {}
@@ -63,7 +63,7 @@ class Quotes:
     def log(self, scope: int, ended_w: float, now: LeaseTime) -> None:
         """Tell later leaders of an offer, unless the last entry stands for it too."""
         logged_at, logged_w = self._logged_w.get(scope, (LONG_AGO, 0.0))
-        if not self._memory.is_logged or (now < logged_at + ENTRY_SERVES_S and logged_w <= ended_w):
+        if now < logged_at + ENTRY_SERVES_S and logged_w <= ended_w:
             return
         waiting: list[Waiter] = []
         self._logged_w[scope], self._waiting[scope] = (now, ended_w), waiting

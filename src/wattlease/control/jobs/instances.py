@@ -27,7 +27,7 @@ from wattlease.control.servers.traits import has_slices
 from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase, same_boot
-from wattlease.model.slices import LATE_THAW_FROM_FORMAT, LATE_THAW_S, pattern_of
+from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -257,9 +257,7 @@ class InstanceReconciler:
                 return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        # A leader of an earlier release would count on the shorter slices.
-        late_s = LATE_THAW_S * (self.allocations.ledger.state.format >= LATE_THAW_FROM_FORMAT)
-        pattern = pattern_of(job.spec, job.phase_s, site.ratings, late_s)
+        pattern = pattern_of(job.spec, job.phase_s, site.ratings)
         start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
         if pattern and not has_slices(self.allocations.parts_of(job.spec), site):
             start = replace(start, pattern=None, sliceable=False)

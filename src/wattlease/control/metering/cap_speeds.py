@@ -15,7 +15,6 @@ from wattlease.ledger.entries import CapsTimed
 from wattlease.ledger.stops import CapSpeed
 from wattlease.model.leases import Phase
 
-FIRST_FORMAT = 5
 LEAST_FALL, MOVED = 0.12, 0.04
 """Of the draw. A meter's error would hide the course of a smaller fall, or a smaller move."""
 RESTED_S = 15.0
@@ -83,7 +82,7 @@ class CapSpeeds:
 
     def in_doubt(self) -> Mask:
         """By type: it has no finding, or too few samples to be sure that it is slow, or quick."""
-        in_doubt = np.full(len(self._names), self._loggable)
+        in_doubt = np.ones(len(self._names), bool)
         for kind, seen_s in self._settle_s.items():
             maybe_slow = self._is_slow(seen_s) and len(self._samples_s[kind]) < LEAST_SAMPLES
             maybe_quick = self._quick.is_unsure(kind) and not self._speed(kind).gradual
@@ -206,10 +205,6 @@ class CapSpeeds:
     def _is_slow(self, settle_s: float) -> bool:
         return settle_s > SLOW * self._rated_s
 
-    @property
-    def _loggable(self) -> bool:
-        return self._ledger.state.format >= FIRST_FORMAT
-
     def _logged(self) -> dict[int, CapSpeed]:
         """By type. Under another rating the readings would have been taken at other moments."""
         return {
@@ -220,7 +215,7 @@ class CapSpeeds:
 
     def _log(self) -> None:
         speeds = {kind: self._speed(kind) for kind in self._settle_s}
-        if self._loggable and speeds != self._logged():
+        if speeds != self._logged():
             by_name = {self._names[kind]: speed for kind, speed in speeds.items()}
             self._decisions.decide(self, CapsTimed(by_name))
 
@@ -232,13 +227,13 @@ class CapSpeeds:
 
     def _rate(self) -> None:
         seen_s = max(self._settle_s.values(), default=0.0)
-        grounds = seen_s, self._loggable, self._logged()
+        grounds = seen_s, self._logged()
         if grounds == self._rated_on:
             return
         self._rated_on, rated = grounds, self._inventory.site.ratings
         self.rated_inventory = inventory = alias(self._inventory)
         inventory.ratings = replace(rated, cap_settle_s=seen_s) if self._is_slow(seen_s) else rated
-        untimed = np.full(len(self._names), self._loggable)
+        untimed = np.ones(len(self._names), bool)
         untimed[list(self._logged())] = False
         inventory.untimed = untimed[inventory.type]
         inventory.timed_share = shares = np.full(len(self._names), np.nan)

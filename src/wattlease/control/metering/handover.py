@@ -12,6 +12,8 @@ from wattlease.model.site import Site
 
 REPEATED_SECONDS = 5
 """Each second is sent this often, since nothing acknowledges it."""
+LOGGED_WITHIN_S = 10.0
+"""Once a scope has been held down for this long, followers have its baseline from the log."""
 _BY_SCOPE = ("power_w", "estimated_w", "least_w", "most_w")
 
 
@@ -32,6 +34,11 @@ def recent_power(history: History, term: int, since_s: float = 0.0) -> RecentPow
     free = [spans.newest() if spans.last_s > since_s else [] for spans in history.free]
     seconds = history.recent(REPEATED_SECONDS)
     return RecentPower(term, seconds, free, history.held.tolist(), history.meter, history.contact)
+
+
+def for_followers(history: History, term: int) -> RecentPower:
+    history.term = term
+    return recent_power(history, term, history.last_s - LOGGED_WITHIN_S)
 
 
 def follow(history: History, told: RecentPower) -> None:

@@ -23,7 +23,6 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import LoadsNoted
-from wattlease.ledger.loads import LOADS_FROM_FORMAT
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -120,7 +119,7 @@ class PowerRecorder:
         self._log_loads(now)
 
     def _log_loads(self, now: LeaseTime) -> None:
-        if self.ledger.state.format < LOADS_FROM_FORMAT or "loads" in self.decisions:
+        if "loads" in self.decisions:
             return
         holds, rows = self.holds.unlogged(), self.loads.take_unlogged(now)
         if holds or rows.jobs_w or rows.strays_w:

@@ -20,7 +20,6 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import CeilingsLifted, CeilingsSet
 from wattlease.model.minute_ramp import MOST_GRACE_S
 
-FIRST_FORMAT = 5
 RENEW_S = 5.0
 """A successor counts what has fallen in this long as still there: at most 6% of the limit."""
 LOOK_S = 0.5
@@ -54,11 +53,7 @@ class CeilingKeeper:
             return
         if view.now < self._renewed_at + RENEW_S:
             self._follow_steps(view, graces)
-        elif (
-            needed
-            and not view.allocations.maintenance
-            and self._server_table.format >= FIRST_FORMAT
-        ):
+        elif needed and not view.allocations.maintenance:
             present = self._present(view, graces)
             self._set(self._settled(present, view), view)
             self._granted, self._wanted, self._renewed_at = present, None, view.now

@@ -15,7 +15,6 @@ from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
 from wattlease.control.ramp.ripple import SiteRipple
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
-from wattlease.control.servers.shifts import FIRST_FORMAT
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
@@ -145,10 +144,7 @@ class SliceKeeper:
     ) -> ShiftOrders | None:
         """Shifts, if any can bring the ripple of these pulses down to `enough_w`."""
         server_table, units, now = self._server_table, snapshot.units, snapshot.now
-        if (
-            server_table.format < FIRST_FORMAT
-            or self._fruitless_at < now < self._fruitless_at + FRUITLESS_S
-        ):
+        if self._fruitless_at < now < self._fruitless_at + FRUITLESS_S:
             return None
         able = ripple.slicing & ~snapshot.top_run & snapshot.controlled
         able &= ~wanted.measuring & ~snapshot.allocations.stopping

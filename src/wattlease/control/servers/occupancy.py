@@ -11,7 +11,7 @@ from wattlease.control.frozen import freeze, unshare
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import ServerReadings
-from wattlease.ledger.memory import COOLING_S, MEMORY_FROM_FORMAT, Vacated
+from wattlease.ledger.memory import COOLING_S
 from wattlease.model.api import Occupied
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
@@ -146,9 +146,6 @@ def _vacant_for_s(allocations: Allocations, calendar_s: float) -> Floats:
     """By server: how long ago a job left it, by the log. Infinite unless that was lately."""
     state, inventory = allocations.ledger.state, allocations.inventory
     vacated, index_of = state.memory.vacated, inventory.site.index_of
-    if state.format < MEMORY_FROM_FORMAT:  # With no times in the log, allow only for the fans.
-        left_s = calendar_s - _shown_for_s(inventory) - inventory.site.timing.renew_s
-        vacated = [Vacated(left_s, job.servers) for job in allocations.interrupted.values()]
     vacant_s = np.full(inventory.count, NEVER)
     for each in vacated:
         if each.is_recent(calendar_s):

@@ -12,7 +12,6 @@ from wattlease.model.slices import PERIOD_S
 from wattlease.model.tasks import Shifted
 from wattlease.model.timing import LeaseTime, Timing
 
-FIRST_FORMAT = 5
 LAST_SLICE_S = PERIOD_S
 """The draw of a job's last former slice has died away within this."""
 

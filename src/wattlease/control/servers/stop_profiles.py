@@ -9,7 +9,6 @@ from wattlease.ledger.stops import stop_kind
 from wattlease.model.site import Site
 from wattlease.model.stop_curves import NO_FALL, StopMeasure
 
-UNSAMPLED_FROM_FORMAT = 5
 NO_FREEZE = StopMeasure(left=1.0)
 """A freeze takes nothing from it."""
 
@@ -30,7 +29,7 @@ class StopProfiles:
 
         So their jobs count by the sample until they have been measured themselves.
         """
-        last = state.last_sampled if state.format >= UNSAMPLED_FROM_FORMAT else state.last_job
+        last = state.last_sampled
         old, kinds = self.unknown & (numbers > 0) & (numbers <= last), 2 * workload + sliced
         for kind in np.unique(kinds[old]).tolist():
             its = self._site.workloads[kind // 2]

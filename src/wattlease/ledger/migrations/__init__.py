@@ -1,1 +1,1 @@
-"""Opening logs that releases before 0.4.0 wrote."""
+"""Opening logs that releases before 0.5.0 wrote."""

@@ -1,4 +1,4 @@
-"""Entries of formats 1 to 3, given the effect that they had in the release that logged them.
+"""Entries of formats 1 to 4, given the effect that they had in the release that logged them.
 
 Each is applied by today's rules, and corrected where those differ. This must never change.
 """
@@ -22,7 +22,7 @@ MAX_FAILURES = 3
 def migrate_snapshot(state: State) -> None:
     if state.format == 1:  # It has no such list.
         state.finished_jobs = [job.number for job in state.jobs.values() if job.over]
-    state.format = FIRST_ROLLING_FORMAT
+    state.format, state.last_sampled = FIRST_ROLLING_FORMAT, state.last_job
 
 
 class OldEntries:
@@ -34,6 +34,11 @@ class OldEntries:
 
     def apply(self, record: entries.Record) -> list[JobRecord]:
         """Returns the jobs that it changed."""
+        changed = self._apply_today(record) if record.format == 4 else self._before_format_4(record)
+        self._state.last_sampled = self._state.last_job
+        return changed
+
+    def _before_format_4(self, record: entries.Record) -> list[JobRecord]:
         change = record.change
         if isinstance(change, entries.EventAmended) and change.start <= record.at:
             return self._amend_begun_event(change, record)

@@ -17,7 +17,6 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.baselines import FRESH_S
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.loads import LOADS_FROM_FORMAT
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
@@ -118,7 +117,7 @@ class LoadOracle:
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
         gone_w = self._most_gone_w(leader, snapshot, scope, ranks, baseline_w)
-        if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(leader, edges_s[1:]):
+        if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(edges_s[1:]):
             yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
 
     def _most_gone_w(
@@ -141,14 +140,13 @@ class LoadOracle:
             gone_w += baseline_w - range_w[0]
         return gone_w
 
-    def _was_logged(self, leader: Leader, edges_s: list[float]) -> bool:
+    def _was_logged(self, edges_s: list[float]) -> bool:
         """A leader that falls as a hold begins or ends may leave no figures in the log.
 
         Its successor must then count too little, since it cannot tell what has ended meanwhile.
         """
         changes_s = [each_s for term_s in self._terms_s.values() for each_s in term_s]
-        changed = any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
-        return not changed and leader.ledger.state.format >= LOADS_FROM_FORMAT
+        return not any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
 
     def _most_left_w(
         self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]

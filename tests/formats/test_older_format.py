@@ -1,15 +1,14 @@
-"""While format 4 is in use, everything is written as 0.4.0 reads it."""
+"""While the last format is in use, its codec holds back whatever came later."""
 
-import json
 import zlib
 from datetime import UTC, datetime
-from pathlib import Path
 
 import pytest
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from tests.daemons.rig import LEASE, REPORT, small_site
+from tests.formats.trimmed import take_as_later
 from wattlease.ledger import entries
 from wattlease.model import api, packing, tasks
 from wattlease.model.formats import TooNewError
@@ -18,7 +17,6 @@ from wattlease.model.leases import Grant
 from wattlease.model.release import THIS
 from wattlease.model.rollout import Rollout
 
-RELEASED = json.loads((Path(__file__).parent / "0.4.0/expected/layouts.json").read_bytes())
 NOON = datetime(2030, 1, 1, 12, tzinfo=UTC)
 
 
@@ -26,12 +24,23 @@ class Later(Struct, array_like=True, tag=True):
     token: int
 
 
+@pytest.fixture(autouse=True)
+def later_fields(monkeypatch):
+    take_as_later(
+        monkeypatch,
+        JobPlaced="secret",
+        ExitCheckpoint="check",
+        _Shared="control",
+        Ratings="clock_error_s",
+    )
+
+
 def held(value):
-    return THIS.as_held_in(4, value)
+    return THIS.as_held_in(5, value)
 
 
 def test_a_later_field_is_dropped():
-    record = entries.Record(4, NOON, "", entries.JobPlaced(1, 2, ("n0",), (3,), secret="s"))
+    record = entries.Record(5, NOON, "", entries.JobPlaced(1, 2, ("n0",), (3,), secret="s"))
     assert "secret" not in msgpack.decode(THIS.encode(record))[3]
 
 
@@ -54,19 +63,21 @@ def test_a_later_task_or_reply_is_lost_and_the_rest_arrive():
 )
 def test_what_would_change_its_meaning_is_refused(change):
     with pytest.raises(TooNewError):
-        THIS.encode(entries.Record(4, NOON, "", change))
+        THIS.encode(entries.Record(5, NOON, "", change))
 
 
-def test_a_site_that_sets_a_later_key_is_refused():
+@pytest.mark.parametrize(("key", "value"), [("control", Rollout()), ("ramp_mw_per_min", 5.0)])
+def test_a_site_that_sets_a_later_key_is_refused(key, value):
     site = small_site()
     assert held(api.ApplySite(0, packing.pack(site), {}))
-    with pytest.raises(TooNewError):
-        held(api.ApplySite(0, packing.pack(replace(site, control=Rollout())), {}))
+    with pytest.raises(TooNewError, match=key):
+        held(api.ApplySite(0, packing.pack(replace(site, **{key: value})), {}))
 
 
 def test_a_packed_inventory_has_only_the_old_keys():
     site = small_site()
     packed = held(entries.InventoryChanged(1, packing.pack(site))).packed
     shared = msgpack.decode(zlib.decompress(packed))["shared"]
-    assert list(shared["ratings"]) == list(RELEASED["wattlease.model.timing.Ratings"]["fields"])
+    keys = site.ratings.__struct_fields__
+    assert tuple(shared["ratings"]) == keys[: keys.index("clock_error_s")]
     assert packing.pack(packing.unpack(packed, site)) == packing.pack(site)
