@@ -33,7 +33,9 @@ class FleetDaemon(MemberDaemon[FleetReplica]):
         stored = disk.load()
         super().__init__(cluster, keys, disk, tokens, network, authority)
         self._clients = SiteClients(network.site_link or open_site_link, self._site_answered)
-        self._start(FleetReplica(cluster, self.name, stored, self, SystemRandom(), clock.now()))
+        self._start(
+            lambda: FleetReplica(cluster, self.name, stored, self, SystemRandom(), clock.now())
+        )
 
     @property
     def site(self) -> Site:

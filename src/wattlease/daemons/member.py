@@ -115,9 +115,14 @@ class MemberDaemon(ABC, Generic[Core]):
     async def _housekeep(self) -> None:
         """Called once a second."""
 
-    def _start(self, replica: Core) -> None:
+    def _start(self, make_replica: Callable[[], Core]) -> None:
         """The last step of a subclass's constructor, since a new replica at once calls its host."""
-        self._replica = replica
+        try:
+            self._replica = make_replica()
+        except BaseException:
+            # Nobody has this object to close, and the disk is about to be closed under its writer.
+            self._close_parts()
+            raise
         self._replica.checks[self.name] = self.checker.found
         self._ticker = Ticker(self, self._fail)
         self._follow_members()
@@ -252,13 +257,16 @@ class MemberDaemon(ABC, Generic[Core]):
         return datetime.now(UTC)
 
     def close(self) -> None:
-        self._open = False
         self._ticker.close()
+        self._close_parts()
+        for answer in self._asking:
+            _settle(answer, _STOPPING)
+
+    def _close_parts(self) -> None:
+        self._open = False
         self._pulses.close()
         self.links.close()
         self._writer.close()
-        for answer in self._asking:
-            _settle(answer, _STOPPING)
 
     def _step(self, call: Callable[..., None], *arguments: object) -> None:
         """Every call into the replica. One that fails may have left it half changed."""

@@ -1,15 +1,16 @@
 """Servers' power switches, through Redfish. A controller only reads them and turns them on."""
 
-import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from threading import Lock
 from typing import TypeVar
 
 from wattlease.devices.redfish import Bmc, Resource
 from wattlease.devices.settings import RedfishSettings
 from wattlease.model.ports import DeviceError
+from wattlease.system.threads import in_pool
 
 THREADS = 128
 """More than a controller has calls under way, so that none waits for a silent BMC's."""
@@ -45,9 +46,7 @@ class RedfishSwitches:
             self._bmcs[server] = Bmc(self._settings, server), Lock()
         self._waiting += 1
         try:
-            return await asyncio.get_running_loop().run_in_executor(
-                self._threads, _then_hang_up, action, *self._bmcs[server]
-            )
+            return await in_pool(self._threads, partial(_then_hang_up, action, *self._bmcs[server]))
         finally:
             self._waiting -= 1
 

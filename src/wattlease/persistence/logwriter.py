@@ -1,6 +1,5 @@
 """Writes the log on a thread, so that a slow disk never delays a heartbeat."""
 
-import asyncio
 import queue
 import threading
 from collections.abc import Callable, Sequence
@@ -8,6 +7,7 @@ from typing import Protocol
 
 from wattlease.persistence.logdisk import LogDiskError
 from wattlease.raft import Write
+from wattlease.system.threads import LoopInbox
 
 
 class LogStorage(Protocol):
@@ -23,7 +23,7 @@ class LogWriter:
 
     def __init__(self, disk: LogStorage, written: Callable[[int], None]) -> None:
         self._disk, self._written = disk, written
-        self._loop = asyncio.get_running_loop()
+        self._inbox = LoopInbox()
         self._waiting: queue.SimpleQueue[Write | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._work, name="log writer", daemon=True)
         self._thread.start()
@@ -33,6 +33,7 @@ class LogWriter:
 
     def close(self) -> None:
         """Wait for the transaction in progress. Later writes were never acknowledged, and go."""
+        self._inbox.close()
         self._waiting.put(None)
         self._thread.join()
 
@@ -41,9 +42,9 @@ class LogWriter:
             try:
                 self._disk.write(batch)
             except Exception as error:
-                self._loop.call_soon_threadsafe(_give_up, error)
+                self._inbox.post(_give_up, error)
                 return
-            self._loop.call_soon_threadsafe(self._written, batch[-1].id)
+            self._inbox.post(self._written, batch[-1].id)
 
     def _next_batch(self) -> list[Write]:
         batch = []
