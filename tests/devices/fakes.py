@@ -278,6 +278,8 @@ class FakeBmc:
         self._server.shutdown()
         self._server.server_close()
 
+    busy = ()
+
     def sent(self, method):
         return [body for seen, _, body in self.requests if seen == method]
 
@@ -288,6 +290,8 @@ class FakeBmc:
             return 401, _error("no")
         if method == "POST" and path == RESET:
             return self._reset(body["ResetType"])
+        if path in self.busy:
+            return 503, _error("busy")
         if path not in self.resources:
             return 404, _error("no such resource")
         if method == "PATCH":

@@ -251,3 +251,30 @@ def test_pages_that_never_end_are_an_error(bmc, tmp_path):
     bmc.resources["/redfish/v1/Systems"]["Members@odata.nextLink"] = "/redfish/v1/Systems"
     with pytest.raises(DeviceError, match="pages"):
         control_of(bmc, tmp_path).draw_w()
+
+
+@pytest.mark.parametrize("known", [False, True], ids=["at the start", "later"])
+def test_a_busy_bmc_that_would_cut_the_power_gets_no_limit_by_another_place(bmc, tmp_path, known):
+    power, bmc.limit["LimitException"] = bmc.resources[bmc.power_path], "HardPowerOff"
+    with_control(bmc)
+    bmc.resources[bmc.power_path], control = power, control_of(bmc, tmp_path)
+    if known:
+        control.draw_w()
+    for busy, cause in (([bmc.power_path], "503"), ([], "HardPowerOff")):
+        bmc.busy = busy
+        with pytest.raises(DeviceError, match=cause):
+            control.set_cap(640)
+    assert bmc.sent("PATCH") == []
+
+
+def test_an_enclosure_is_not_taken_for_a_blade_that_is_busy(bmc, tmp_path):
+    frame = f"{ALL_CHASSIS}/Frame"
+    whole = {"PowerControl": [{"PowerConsumedWatts": 9000, "PowerLimit": {}}]}
+    parts = {"Power": link(f"{frame}/Power"), "Links": {"ComputerSystems": [link(SYSTEM)]}}
+    bmc.resources |= {frame: {"ChassisType": "Enclosure", **parts}, f"{frame}/Power": whole}
+    bmc.resources[SYSTEM]["Links"] = {"Chassis": [link(CHASSIS), link(frame)]}
+    bmc.busy, control = [CHASSIS], control_of(bmc, tmp_path)
+    with pytest.raises(DeviceError, match="503"):
+        control.draw_w()
+    bmc.busy = []
+    assert control.draw_w() == 810

@@ -37,6 +37,14 @@ class BmcRefusedError(DeviceError):
         super().__init__(message)
         self.status = status
 
+    @property
+    def may_pass(self) -> bool:
+        """A busy BMC says nothing of what the resource holds, or of whether it is there."""
+        status = self.status or 0
+        return status == HTTPStatus.TOO_MANY_REQUESTS or (
+            status >= HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.NOT_IMPLEMENTED
+        )
+
 
 class Resource:
     def __init__(self, path: str, body: Any, etag: str | None) -> None:

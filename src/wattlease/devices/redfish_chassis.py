@@ -1,7 +1,5 @@
 """Which of a BMC's chassis are one whole server, and nobody else's."""
 
-from contextlib import suppress
-
 from wattlease.devices.redfish import Bmc, BmcRefusedError, Resource, same_path
 from wattlease.model.ports import DeviceError
 
@@ -26,14 +24,18 @@ def own_chassis(bmc: Bmc) -> list[Resource]:
 
 def _servers_among(bmc: Bmc, paths: list[str]) -> list[Resource]:
     """A GPU or a blade's enclosure can have a limit too, which is not the server's."""
-    found = []
+    found, unread = [], None
     for path in paths:
-        with suppress(BmcRefusedError):
+        try:
             found.append(bmc.get(path))
+        except BmcRefusedError as error:
+            unread = error if error.may_pass else unread
     whole = [chassis for chassis in found if chassis.at("ChassisType") not in _PART_TYPES]
-    return [chassis for chassis in whole if chassis.at("ChassisType") not in _HOUSING_TYPES] or [
-        chassis for chassis in whole if _systems_in(chassis)
-    ]
+    if servers := [chassis for chassis in whole if chassis.at("ChassisType") not in _HOUSING_TYPES]:
+        return servers
+    if unread:  # That one may be the server.
+        raise unread
+    return [chassis for chassis in whole if _systems_in(chassis)]
 
 
 def _holding(bmc: Bmc, system: Resource, found: list[Resource]) -> list[Resource]:

@@ -23,7 +23,13 @@ class RedfishLimit:
         self._modes: list[str | None] = ["Automatic", "Manual", None]
 
     def read(self) -> Resource:
-        return self._bmc.get(self.path).part(*self._keys)
+        """A passing failure is no reason to try another place, which may lack `LimitException`."""
+        try:
+            return self._bmc.get(self.path).part(*self._keys)
+        except BmcRefusedError as error:
+            if error.may_pass:
+                raise DeviceError(str(error)) from error
+            raise
 
     def read_to_write(self) -> Resource:
         found = self.read()

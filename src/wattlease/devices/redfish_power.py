@@ -28,6 +28,8 @@ class PowerResources:
 
     def _add_power(self, chassis: Resource) -> None:
         if (power := self._get(chassis.link("Power"))) is None:
+            if self.refusals and self.refusals[0].may_pass:
+                raise self.refusals[0]  # Only it can say that a limit would cut the power.
             return
         for keys in (("PowerControl", index) for index in range(power.count("PowerControl"))):
             if not str(power.at(*keys, "PhysicalContext")).startswith(_PART_CONTEXTS):
