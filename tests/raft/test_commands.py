@@ -138,6 +138,9 @@ def test_restoring_one_backup_twice_reuses_no_number(
     assert (after.last_token - before.last_token, after.last_job - before.last_job) == (20, 20_000)
     assert after.history == second.hard_state.epoch
     slow_clock = backups.refound(backup, member("a"), taken_at, after=after.history)
+    raised = backups.replay(slow_clock)
+    assert raised.roll_call.first_term > after.roll_call.first_term
+    assert raised.last_job > after.last_job and raised.last_token > after.last_token
     assert slow_clock.hard_state.epoch > after.history
     for wrong in (datetime(1970, 1, 2, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)):
         with pytest.raises(ValueError, match="clock"):

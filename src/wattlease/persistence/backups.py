@@ -102,11 +102,14 @@ def refound(
     if now < max(backup.taken_at, CALENDAR_ZERO):
         raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
     ledger, promised = replay(backup.stored, release), backup.stored.hard_state
+    age_s, calendar_s = ((now - x).total_seconds() for x in (backup.taken_at, CALENDAR_ZERO))
+    # A history with a name in the future has counters from then, and has run for `age_s` at most.
+    future_s = (after >> RANDOM_BITS) / TICKS_PER_S - calendar_s
+    leap_s = future_s + age_s + 1 if future_s > 1 else 0.0
 
     def ahead(known: int, per_s: int) -> int:
         """A counter that had outrun the calendar still rises from one restore to the next."""
-        age_s, calendar_s = ((now - x).total_seconds() for x in (backup.taken_at, CALENDAR_ZERO))
-        return max(int(calendar_s * per_s), known + 1 + int(age_s * per_s))
+        return max(int((calendar_s + leap_s) * per_s), known + 1 + int((age_s + leap_s) * per_s))
 
     term = ahead(promised.term, 1)
     tick = max(ahead(promised.epoch >> RANDOM_BITS, TICKS_PER_S), (after >> RANDOM_BITS) + 1)
@@ -114,7 +117,6 @@ def refound(
     ledger.last_token = ahead(ledger.last_token + TOKEN_JUMP, 1)
     if max(term, ledger.last_token) > MAX_NUMBER:
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
-    age_s = (now - backup.taken_at).total_seconds()
     doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
     return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)

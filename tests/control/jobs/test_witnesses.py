@@ -1,6 +1,7 @@
 """After a restore, the stores that kept up speak for those that did not."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.jobs.test_roll_call import SPEC, Site, kept_on, site  # noqa: F401
 from wattlease.ledger.entries import JobStopping
@@ -180,3 +181,75 @@ def test_with_one_store_replaced_but_not_refilled_and_one_away_nothing_is_given_
     late.revive()
     site.world.run_for(10)
     assert (site.place(name)[0], site.place(name)[3]) == ("running", place[3])
+
+
+def start_empty(site, stores):  # noqa: F811
+    """Gives their disks."""
+    disks = [store.disk for store in stores]
+    for store in stores:
+        store.kill()
+        store.disk = type(store.disk)()
+        store.revive()
+    site.world.run_for(20)
+    return disks
+
+
+@pytest.mark.parametrize("backup", ["has a checkpoint", "has the job"])
+@pytest.mark.parametrize("then", ["mounted", "lost"])
+def test_a_checkpoint_on_two_stores_that_start_empty_is_waited_for(backup, then):
+    its = Site(ownership=False)
+    name, number = job_in(its, backup)
+    assert its.saves(name)
+    place, holders = its.place(name), kept_on(its, number)
+    its.restore(0.1)
+    its.crash(place[2][0])
+    disks = start_empty(its, holders)
+    assert its.status()["roll_call"]["unfound"].count(name) == 1
+    if then == "lost":
+        for each in its.status()["roll_call"]["unfound"]:
+            its.do(api.CancelJob(each))
+    else:
+        for store, disk in zip(holders, disks, strict=True):
+            store.kill()
+            store.disk = disk
+            store.revive()
+        its.world.run_for(15)
+        assert (its.place(name)[0], its.place(name)[3]) == ("running", place[3])
+    assert its.status()["roll_call"] is None
+
+
+def test_a_checkpoint_on_stores_that_an_older_site_file_lacks_is_waited_for():
+    its = Site(ownership=False)
+    assert its.saves(its.old)
+    filed, holders = its.cluster.site, [store.name for store in kept_on(its, 1)]
+    its.cluster.site = replace(
+        filed, stores=tuple(x for x in filed.stores if x.name not in holders)
+    )
+    its.restore(25)
+    assert its.status()["roll_call"]["stores"] == holders
+
+
+def test_an_adopted_job_that_had_failed_for_good_is_not_run_again(site):  # noqa: F811
+    name, _ = job_in(site, "lacks the job")
+    assert site.saves(name)
+    _, token, (server,), saved = site.place(name)
+    site.restore(0.1)
+    hardware = site.cluster.servers[site.cluster.site.index_of[server]].agent.hardware
+    scan, ended = hardware.scan, {"exit_code": 125, "hopeless": True}
+    hardware.scan = lambda: (it := scan()) and (replace(it, **ended) if it.token == token else it)
+    site.world.run_for(30)
+    assert (site.place(name)[0], site.place(name)[3]) == ("failed", saved)
+
+
+def test_a_job_that_fails_before_its_checkpoint_is_found_keeps_it(site):  # noqa: F811
+    name, number = job_in(site, "has the job")
+    assert site.saves(name)
+    _, token, _, saved = site.place(name)
+    for store in site.cluster.stores:
+        store.kill()
+    site.restore()
+    fail(site, number, token)
+    for store in site.cluster.stores:
+        store.revive()
+    site.world.run_for(15)
+    assert (site.place(name)[0], site.place(name)[3]) == ("failed", saved)

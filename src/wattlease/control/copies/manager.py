@@ -83,10 +83,13 @@ class CopyManager:
             self._repairs.fetched(store, message, now)
             return
         unheard = link.boot != message.boot
+        restarted = unheard and link.boot is not None
         if (question := link.answered(message, now)) is not None:
             self._record(link, question, message.missing)
             self._facts.claims.hear(store, question, message.held)
             self.salvage.hear(store, question, message.held)
+            if restarted:
+                self.papers.restarted(store)
             self.papers.hear(store, question.papers, message.papers)
             if unheard:  # It takes no write, and its copies are in doubt, until it is audited.
                 self._ask(link, link.news(self._budget, now), now)
@@ -140,7 +143,9 @@ class CopyManager:
         """The stores that have yet to say what they hold. One that is gone can be done without.
 
         Not so if another has come back empty, or on an old disk, since those two may have had both
-        copies of a shard. Only a third can tell that a disk is old.
+        copies of a shard. Only a third can tell that a disk is old. A checkpoint that a store knows
+        of, and none has shown, may also be on stores that the site file lacks, or on disks that
+        have yet to be mounted.
         """
         gone = [link.name for link in self._stores if link.gone]
         late = [
@@ -148,9 +153,17 @@ class CopyManager:
             for link in self._stores
             if not link.gone and (link.unchecked != set() or not self.papers.has_listed(link.name))
         ]
-        if len(gone) + self.papers.blank() >= COPIES or len(self._stores) <= COPIES:
-            return late + gone
-        return late or (gone if gone and self.salvage.lacks_a_checkpoint() else [])
+        blank, away = self.papers.blank(), gone + self.papers.unlisted()
+        if len(gone) + len(blank) >= COPIES or len(self._stores) <= COPIES:
+            late += gone
+        if late or not ((away or blank) and self.salvage.lacks_a_checkpoint()):
+            return late
+        return away or (blank if any(self.salvage.short()) else [])
+
+    def may_find_more(self, job: JobRecord) -> bool:
+        """Whether the roll call may yet log a checkpoint of this job."""
+        awaited = self._state.awaits_roll_call(job)
+        return awaited and bool(self.unsurveyed() or self.salvage.is_unjudged(job.number))
 
     def audit(self, now: float) -> None:
         for link in self._stores:

@@ -29,6 +29,8 @@ class InventoryPaper(Struct, frozen=True, order=True):
     packed: bytes
     token_ceiling: int = 0
     """Above every token that has been given, by at least `TOKEN_STEP`."""
+    stores: tuple[str, ...] = ()
+    """They are in the site file and not in the log, and a restore may use an older file."""
 
 
 @dataclass
@@ -101,27 +103,37 @@ class Papers:
         shelf = self._shelves[store]
         return self._state.roll_call is None or (shelf.list_from, shelf.testify_from) == (None,) * 2
 
-    def blank(self) -> int:
-        """How many stores may have lost what they held, by their answers to the roll call."""
-        return sum(shelf.blank for shelf in self._shelves.values())
+    def restarted(self, store: str) -> None:
+        """It may be on another disk now, so a roll call must ask it again."""
+        self._shelves[store] = _Shelf()
+
+    def blank(self) -> list[str]:
+        """The stores that may have lost what they held, by their answers to the roll call."""
+        return [name for name, shelf in self._shelves.items() if shelf.blank]
+
+    def unlisted(self) -> list[str]:
+        """The stores of the replaced history that the site file lacks."""
+        return [name for name in self._newest.stores if name not in self._shelves]
 
     def unknown(self) -> dict[int, JobPaper | None]:
-        """The jobs of a replaced history that have shards on the stores, and that the log lacks."""
+        """The jobs of a replaced history that may have shards, and that the log lacks."""
         lacked = (job for job in self._found if job not in self._state.jobs)
-        return {job: self._found[job] for job in lacked if not self.has_ended(job)}
+        found = {job: self._found[job] for job in lacked if not self.has_ended(job)}
+        return found | dict.fromkeys(self.unshown())
 
     def has_ended(self, job: int) -> bool:
         """A store that was away at the time still has its shards."""
         return job in self.last_heard and self.last_heard[job].ended
 
-    def lacks_a_job(self) -> bool:
-        """Whether a store knows of one with a checkpoint, which no store has shown a shard of."""
+    def unshown(self) -> list[int]:
+        """Jobs that the log lacks, with a checkpoint that a store knows of and none has shown."""
         if (roll_call := self._state.roll_call) is None:
-            return False
-        return any(
-            roll_call.known_job < job <= roll_call.last_job and not self.last_heard[job].ended
+            return []
+        return [
+            job
             for job in self.last_heard.keys() - self._found.keys() - self._state.jobs.keys()
-        )
+            if roll_call.known_job < job <= roll_call.last_job and not self.last_heard[job].ended
+        ]
 
     def _describe(self, numbers: tuple[int, ...]) -> dict[int, bytes]:
         papers = {}
@@ -136,7 +148,9 @@ class Papers:
         if (logged := self._state.inventory) is None:
             return b"", 0
         ceiling = (self._state.last_token // TOKEN_STEP + 2) * TOKEN_STEP
-        paper = InventoryPaper(self._state.history, logged.number, logged.packed, ceiling)
+        paper = InventoryPaper(
+            self._state.history, logged.number, logged.packed, ceiling, tuple(self._shelves)
+        )
         if self._own is None or self._own[0] != paper:
             text = msgpack.encode(paper)
             self._own = paper, text, zlib.crc32(text)

@@ -45,6 +45,9 @@ class Salvage:
             else:
                 del self._unjudged[number]
 
+    def is_unjudged(self, number: int) -> bool:
+        return number in self._unjudged
+
     def left_nothing(self, job: JobRecord) -> bool:
         """Whether it had a checkpoint, and either a store saw it end or none has a shard of it."""
         if job.checkpoint and not self._is_replaced(job.checkpoint.number):
@@ -67,7 +70,11 @@ class Salvage:
             if self._is_short(number):
                 return True
             del self._unproved[number]
-        return self._papers.lacks_a_job()
+        return bool(self._papers.unshown())
+
+    def short(self) -> Iterator[int]:
+        """The log's jobs of which that is so."""
+        return filter(self._is_short, self._unproved)
 
     def _is_short(self, number: int) -> bool:
         job, heard = self._state.jobs.get(number), self._papers.last_heard.get(number)

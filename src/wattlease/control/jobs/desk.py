@@ -18,7 +18,7 @@ from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.gate import GATED
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.term import TermParts
-from wattlease.ledger.entries import Change
+from wattlease.ledger.entries import Change, InstanceFound
 from wattlease.ledger.records import JobRecord
 from wattlease.model import tasks
 from wattlease.model.timing import LeaseTime
@@ -114,4 +114,6 @@ class JobDesk:
                 self.instances.stop(job, now)
             else:
                 self.instances.forget(job)
+            if isinstance(change, InstanceFound):
+                self.instances.failures.adopted(job, now)
         self.roll_call.applied(change, jobs, now)

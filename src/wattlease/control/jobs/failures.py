@@ -55,6 +55,8 @@ class Failures:
         self._names = self.allocations.inventory.names
         self._blames = Blames(self.allocations, self.decisions, self.clock, self.outbox)
         self._reports: dict[int, FailureReports] = {}
+        self._early: dict[int, Failed] = {}
+        """By server: what was said of an instance that the roll call has yet to adopt."""
         self._expired_s = 0.0
 
     def tick(self, snapshot: SiteSnapshot) -> None:
@@ -65,7 +67,10 @@ class Failures:
 
     def hear(self, server: int, failed: Failed, now: LeaseTime) -> None:
         job = self.allocations.job_on(server)
-        if job is None or job.token != failed.token or job.state == "stopping":
+        if job is None or job.token != failed.token:
+            self._early[server] = failed
+            return
+        if job.state == "stopping":
             return
         reports = self._reports_of(job)
         if failed.exit_code == 0:
@@ -79,6 +84,11 @@ class Failures:
             reports.restores[server] = reports.restores.get(server, 0) + 1
             if reports.restores[server] >= RESTORE_TRIES:
                 self._end(job, [server], failed, now)
+
+    def adopted(self, job: JobRecord, now: LeaseTime) -> None:
+        for server in self.allocations.servers_of[job.number]:
+            if failed := self._early.pop(server, None):
+                self.hear(server, failed, now)
 
     def exited(self, job: JobRecord, servers: list[int], now: LeaseTime) -> None:
         """The ranks on these servers have ended with an error. An old agent does not say which."""

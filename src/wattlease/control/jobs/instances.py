@@ -149,7 +149,8 @@ class InstanceReconciler:
         return bool(self._gone_token[server] == token or self.allocations.dead[server])
 
     def _conclude(self, job: JobRecord, proof: Proof) -> None:
-        if not proof.missing:
+        """A job that fails with no checkpoint in the log is over, and its shards are deleted."""
+        if not (proof.missing or (job.then == "failed" and self.copy_manager.may_find_more(job))):
             self.decisions.decide(job.number, JobStopped(job.number, job.token))
 
     def _free(self, job: JobRecord, servers: set[int]) -> bool:

@@ -67,7 +67,11 @@ class RollCaller:
         stores = self.copy_manager.unsurveyed()
         missing = self.missing()
         unlisted = bool(roll_call.unlisted or missing or self._misfit)
-        return RollCallView(len(awaited), names, stores, unlisted, sorted(missing)[:NAMED])
+        short = self.copy_manager.salvage.short() if stores and self._papers.blank() else ()
+        jobs = [self._state.jobs[number].id for number in islice(short, NAMED)]
+        return RollCallView(
+            len(awaited), names, stores, unlisted, sorted(missing)[:NAMED], unfound=jobs
+        )
 
     def awaits(self, server: str) -> bool:
         waiting = self._state.roll_call is not None
@@ -207,7 +211,7 @@ class RollCaller:
             and not (job.placed and snapshot.current[servers_of[job.number]].all())
         )
         jobs = list(islice(left, MOST_A_ROUND))
-        sure = all(self.copy_manager.up(snapshot.now).values())
+        sure = self._has_heard_all(snapshot.now)
         for job in jobs:
             if not job.placed:
                 kept = not salvage.left_nothing(job)
@@ -216,11 +220,14 @@ class RollCaller:
                 self.decisions.decide(job.number, change)
         return not jobs
 
+    def _has_heard_all(self, now: LeaseTime) -> bool:
+        return all(self.copy_manager.up(now).values()) and not self._papers.blank()
+
     def _salvage(self, now: LeaseTime) -> bool:
         """Log the later checkpoints that the stores hold. True if none is left to find."""
         if self.copy_manager.unsurveyed():
             return False
-        all_heard = all(self.copy_manager.up(now).values()) and not self._papers.blank()
+        all_heard = self._has_heard_all(now)
         found = list(islice(self.copy_manager.salvage.whole(all_heard), MOST_A_ROUND))
         for job, manifest in found:
             self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
