@@ -29,7 +29,7 @@ start = msgspec.json.decode(sys.argv[3], type=Start)
 
 class Server:
     def __init__(self, yard, folder, how, in_use=4):  # noqa: F811
-        commit = {4: RELEASE_0_4, 5: RELEASE_0_5}[in_use]
+        commit = RELEASE_0_4 if in_use == 4 else RELEASE_0_5
         self.yard, self.how, self.release = yard, how, Install(folder).put_commit(commit)
         self.places = yard.folder / "a", yard.folder / "launched"
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
@@ -97,8 +97,9 @@ def test_a_job_that_0_5_0_paused_is_adopted(yard, tmp_path, how):  # noqa: F811
 
 
 @each_pause
-def test_0_5_0_pauses_and_resumes_a_job_that_began_here_in_its_format(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how, in_use=5)
+@pytest.mark.parametrize("in_use", [5, 6], ids=["before the raise", "once it is undone"])
+def test_0_5_0_pauses_and_resumes_a_job_that_began_here(yard, tmp_path, how, in_use):  # noqa: F811
+    server = Server(yard, tmp_path, how, in_use)
     (runner := server.new()).launch(server.start)
     assert scan(runner) and server.runs(runner)
     server.old("runner.pause()")

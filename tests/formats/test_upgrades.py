@@ -15,11 +15,13 @@ import pytest
 import tomli_w
 
 from tests.formats.installs import (
+    BUILD_OF_0_5,
     NO_HISTORY,
     RELEASE_0_1,
     RELEASE_0_2,
     RELEASE_0_3,
     RELEASE_0_4,
+    RELEASE_0_5,
     Install,
     in_history,
 )
@@ -90,7 +92,9 @@ def fields_of(old, new):
 
 @pytest.mark.skipif(not in_history(RELEASE_0_1), reason=NO_HISTORY)
 @pytest.mark.parametrize(
-    "commit", [RELEASE_0_1, RELEASE_0_2, RELEASE_0_3], ids=["0.1.0", "0.2.0", "0.3.0"]
+    "commit",
+    [RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, BUILD_OF_0_5],
+    ids=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "early-0.5.0"],
 )
 def test_a_site_of_an_early_release_loses_nothing(folder, commit):
     install = Install(folder / "install").put_commit(commit)
@@ -174,23 +178,16 @@ def test_a_rolling_upgrade_to_a_new_format_keeps_an_event(folder):
         roll(site, (old, THIS), (new, LATER), lambda: None)
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
-def test_a_rolling_upgrade_from_0_4_0_keeps_an_event_and_its_jobs(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_5), reason=NO_HISTORY)
+def test_a_rolling_upgrade_from_0_5_0_keeps_an_event_and_its_jobs(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_5), Install(folder / "new").put_this()
     with closing(Site(folder, servers=6)) as site:
-        terms = "--id=r", "--power=100W", "--until=+1h", "--within=10s", "--hold=1m"
-
-        def meanwhile():
-            site.do(old, "job", "show", "on-n0")
-            assert site.run(new, "reserve", "book", *terms).returncode
-
-        roll(site, (old, EARLIER), (new, THIS), meanwhile)
-        assert site.get("reserves")["total"] == 0
+        roll(site, (old, EARLIER), (new, THIS), lambda: site.do(old, "job", "show", "on-n0"))
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
-def test_this_release_changes_a_site_whose_controllers_are_on_0_4_0(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_5), reason=NO_HISTORY)
+def test_this_release_changes_a_site_whose_controllers_are_on_0_5_0(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_5), Install(folder / "new").put_this()
     with closing(Site(folder, servers=1)) as site:
         set_up(site, old)
         changed = tomllib.loads((folder / "site.toml").read_text())
@@ -200,9 +197,9 @@ def test_this_release_changes_a_site_whose_controllers_are_on_0_4_0(folder):
         assert 'name = "added"' in site.do(old, "site", "export", "site.toml")
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
-def test_0_4_0_opens_what_this_one_wrote_before_the_raise(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+@pytest.mark.skipif(not in_history(RELEASE_0_5), reason=NO_HISTORY)
+def test_0_5_0_opens_what_this_one_wrote_before_the_raise(folder):
+    old, new = Install(folder / "old").put_commit(RELEASE_0_5), Install(folder / "new").put_this()
     with closing(Site(folder, servers=3)) as site:
         site.do(old, "init", "site.toml")
         tried = [name for name in site.daemons if name != "r1"]
@@ -219,7 +216,7 @@ def test_0_4_0_opens_what_this_one_wrote_before_the_raise(folder):
 
         site.stop(*tried)
         site.start(old, *tried)
-        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.4.0"})
+        status = site.until("status", lambda it: all_heard(it) and releases(it) == {"0.5.0"})
         assert (status["single_copies"], status["lost_copies"]) == (0, 0)
         assert site.until("jobs/adopted", running)["restarts"] == 0
         step = last_step(site, "adopted")
@@ -236,11 +233,11 @@ def test_0_4_0_opens_what_this_one_wrote_before_the_raise(folder):
         site.until("jobs/restored/log", lambda log: resumed in log["text"])
 
 
-EARLIER = ProductRelease((0, 4, 0), {4: THIS.codecs[4]})
+EARLIER = ProductRelease((0, 5, 0), {5: THIS.codecs[5]})
 
 
 class Gangs:
-    """One unmodified gang with no check, and one that carries an earlier release's job library."""
+    """One unmodified gang, and one that carries an earlier release's job library."""
 
     def __init__(self, site, install, meanwhile=lambda: None):
         self._site, self._install = site, install
@@ -249,6 +246,7 @@ class Gangs:
         command = job_python(), shutil.copy(program, site.folder)
         Path(command[1]).chmod(0o755)
         rule = "--checkpoint=exit", "--signal=USR1", "--file=state", f"--resume={' '.join(command)}"
+        rule += ("--check=sh -c 'cat state 2>/dev/null || echo none'",)
         unmodified = "--workload=w", "--checkpoint-size=1MB", "--pause=freeze", *rule, *command
         self.jobs = {"exit": self._submit("exit", unmodified)}
         meanwhile()
@@ -259,17 +257,9 @@ class Gangs:
         return self._site.until(f"jobs/{name}", running)
 
     def _save(self, name):
-        """Whichever of its leader and its keepers is of this release refuses to tell `exit`."""
-        site, before = self._site, self._site.until(f"jobs/{name}")["checkpoint"]
-        if (asked := site.run(self._install, "job", "checkpoint", name)).returncode:
-            assert name == "exit" and "no check" in " ".join(asked.stderr.split())
-            return site.until(f"jobs/{name}")
-        return site.until(
-            f"jobs/{name}", lambda job: saved_since(before, job) or self._refused(job)
-        )
-
-    def _refused(self, job):
-        return "no check" in job["cause"]
+        before = self._site.until(f"jobs/{name}")["checkpoint"]
+        self._site.do(self._install, "job", "checkpoint", name)
+        return self._site.until(f"jobs/{name}", lambda job: saved_since(before, job))
 
     def save_and_go_on(self):
         site = self._site
@@ -294,9 +284,9 @@ def set_up_with_gangs_on_two_releases(site, old, new):
     return gangs
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+@pytest.mark.skipif(not in_history(RELEASE_0_5), reason=NO_HISTORY)
 def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder):
-    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+    old, new = Install(folder / "old").put_commit(RELEASE_0_5), Install(folder / "new").put_this()
     earlier = EARLIER
     with closing(Site(folder, servers=4)) as site:
         gangs = set_up_with_gangs_on_two_releases(site, old, new)
@@ -330,10 +320,10 @@ def test_an_upgrade_and_back_and_forth_keeps_an_event_and_gangs(folder):
         assert site.until("status", lambda it: not it["single_copies"])["lost_copies"] == 0
 
 
-@pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)
+@pytest.mark.skipif(not in_history(RELEASE_0_5), reason=NO_HISTORY)
 def test_a_raise_is_undone_by_the_manuals_steps(folder):
     """And then an override by this release, in the middle of the next upgrade, stops no daemon."""
-    old, new = Install(folder / "old").put_commit(RELEASE_0_4), Install(folder / "new").put_this()
+    old, new = Install(folder / "old").put_commit(RELEASE_0_5), Install(folder / "new").put_this()
     with closing(Site(folder, servers=4)) as site:
 
         def found_again(install, *command):
@@ -343,7 +333,7 @@ def test_a_raise_is_undone_by_the_manuals_steps(folder):
             for name in CONTROLLERS[1:]:
                 site.do(install, "member", "add", name, site.addresses[name])
             status = site.until("status", lambda it: all_heard(it) and not it["roll_call"])
-            assert (len(status["controllers"]), status["versions"]["format"]) == (3, 4)
+            assert (len(status["controllers"]), status["versions"]["format"]) == (3, 5)
 
         def upgrade():
             site.stop(*site.daemons)
