@@ -24,6 +24,8 @@ KEPT_FINISHED_JOBS = 20_000
 KEPT_FINISHED_SPEC_BYTES = 16 << 20
 BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
+WENT_BACK_FROM_FORMAT = 6
+SAME_DUMP_FROM_FORMAT = 6
 
 
 def is_next_revision(old: JobSpec, new: JobSpec) -> bool:
@@ -39,6 +41,15 @@ def _spec_bytes(job: JobRecord) -> int:
     if job.spec.on_exit:
         fields["on_exit"] = {"signal": None, "stop_file": None} | fields["on_exit"]
     return len(msgspec.msgpack.encode(fields))
+
+
+def _holds_same_dump(job: JobRecord, manifest: Manifest) -> bool:
+    """Another copy of the last checkpoint's files shows no success, and is no new generation.
+
+    An unmodified program's ranks repeat their last figure unless the check's number has grown.
+    """
+    last = job.checkpoint
+    return bool(last and job.spec.checkpoint == "exit" and manifest.progress_s == last.progress_s)
 
 
 def _fits(job: JobRecord, servers: tuple[str, ...], listed: packing.Contents) -> bool:
@@ -167,6 +178,8 @@ class JobBook:
                 self._audit(record, "checkpoint asked", job.id)
             case entries.SavesFailing(token=job.token), "running" | "leaving":
                 job.saves_fail = True
+            case entries.WentBack(token=job.token), "running" | "leaving" | "stopping":
+                self._note_loss(job, change.why, record)
             case entries.Rehearsed(token=job.token), "running" | "leaving" | "stopping":
                 job.rehearsal = "passed" if change.passed and not job.is_never_told else "failed"
                 if job.state == "leaving" and job.is_never_told:
@@ -248,7 +261,13 @@ class JobBook:
         if stopping.inferred and job.checkpoint:
             job.kept_until = record.at + KEPT_FOR
         job.restarts += job.then == "queued"
+        if job.then == "queued" and job.why not in ("moved", "parked"):
+            self._note_loss(job, job.note or f"its instance was {job.why}", record)
         self._enter(job, "stopping")
+
+    def _note_loss(self, job: JobRecord, why: str, record: entries.Record) -> None:
+        if record.format >= WENT_BACK_FROM_FORMAT:
+            job.went_back, job.went_back_at = why, record.at
 
     def _enter(self, job: JobRecord, state: JobState) -> None:
         self.job_counts[job.state] -= 1
@@ -333,9 +352,13 @@ class JobBook:
         manifest, last = saved.manifest, job.checkpoint
         if not self._is_current(job, manifest.token) or (last and last.number >= manifest.number):
             return False
-        self._keep_checkpoint(job, manifest, record)
-        job.checkpoint_at, job.failures = record.at, 0
-        job.failed_on, job.saves_fail, job.asks = (), False, max(job.asks - saved.asks, 0)
+        if record.format >= SAME_DUMP_FROM_FORMAT and _holds_same_dump(job, manifest):
+            job.checkpoint = manifest
+        else:
+            self._keep_checkpoint(job, manifest, record)
+            job.failures, job.failed_on = 0, ()
+        job.checkpoint_at, job.saves_fail = record.at, False
+        job.asks = max(job.asks - saved.asks, 0)
         if saved.held and job.state == "leaving":
             self._enter(job, "stopping")
         return True
