@@ -68,6 +68,8 @@ class Limit:
     shed_w: float = 0.0
     """The part of its drop that was already owed at the time of that amendment."""
     mandatory: bool = False
+    firm: bool = True
+    """False for a mandatory order with nothing promised, whose target is only its scope's peak."""
 
     @property
     def outer(self) -> int:
@@ -86,6 +88,11 @@ class Limit:
     def lowest_w(self) -> float:
         """How far down the scope may be taken for it."""
         return self.target_w if self.ordered_w is None else min(self.ordered_w, self.target_w)
+
+    @property
+    def lowers(self) -> bool:
+        """Whether any job may be held back for it."""
+        return self.firm or self.lowest_w < self.target_w
 
     @property
     def title(self) -> str:

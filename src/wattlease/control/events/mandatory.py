@@ -3,28 +3,23 @@
 Below that the site gives all that it can without breaking a promise that it has already made.
 """
 
-from bisect import bisect_left
-from collections.abc import Callable
 from dataclasses import replace
 from datetime import timedelta
-
-import numpy as np
 
 from wattlease.control.limits import Limit
 from wattlease.control.power import gate
 from wattlease.control.power.admission import harm
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.bands import ORDERED_FOR_S, Band
+from wattlease.control.power.depths import least_warning_s
 from wattlease.control.power.floor_cache import most_w
-from wattlease.control.power.standby import least_warning_s
+from wattlease.control.power.slots import SAME_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
 from wattlease.model.spoken import watts
 
 LEAST_W = 1.0
 """A drop may be larger than the load. A level must still be above zero, for ratios to it."""
-LEVELS = 128
-"""So many are considered between an order and its promise, which takes seven tries."""
 SPARED_FOR_S = ORDERED_FOR_S + 30.0
 """Further than the agenda looks, so that a limit is eased before it shows a promise as at risk."""
 
@@ -57,8 +52,11 @@ def spare_other_promises(event: EventRecord, limit: Limit, agenda: Agenda) -> No
     if claims and (any(x.is_near(agenda.now) for x in claims) or objection(limit.lowest_w)):
         limit = _unhurried(event, limit, agenda)
     if other := objection(limit.lowest_w):
-        event.pursued_w = level_w = _harmless_w(objection, limit.lowest_w, limit.target_w)
-        held_back = f"it is taken no lower than {watts(level_w)}, since {harm(other, '')}"
+        level_w = gate.lowest_harmless_w(objection, limit.lowest_w, limit.target_w)
+        event.pursued_w, how_far = level_w, f"it is taken no lower than {watts(level_w)}"
+        if not replace(limit, ordered_w=level_w).lowers:
+            how_far = "nothing is shed for it"
+        held_back = f"{how_far}, since {harm(other, '')}"
         event.reason = f"{event.reason}; {held_back}"
 
 
@@ -77,16 +75,11 @@ def harmless_under_floor_w(band: Band, agenda: Agenda) -> float:
         return gate.objection(at_floor, taken_to(level_w))
 
     at_floor = taken_to(None)
-    return _harmless_w(objection, 0.0, band.floor_w) if objection(0.0) else 0.0
-
-
-def _harmless_w(objection: Callable[[float], Limit | None], from_w: float, firm_w: float) -> float:
-    levels_w: list[float] = np.linspace(from_w, firm_w, LEVELS).tolist()
-    return levels_w[bisect_left(levels_w[:-1], True, key=lambda level_w: not objection(level_w))]
+    return gate.lowest_harmless_w(objection, 0.0, band.floor_w) if objection(0.0) else 0.0
 
 
 def _unhurried(event: EventRecord, limit: Limit, agenda: Agenda) -> Limit:
     """With time for caps to settle. A quicker fall may pause every job, and leave no reserve."""
-    warning_s = least_warning_s(agenda.floor_cache.snapshot.inventory) + gate.SAME_S
+    warning_s = least_warning_s(agenda.floor_cache.snapshot.inventory) + SAME_S
     event.pursued_by = (event.asked_at or event.start) + timedelta(seconds=warning_s)
     return replace(limit, ordered_due=agenda.now + warning_s)

@@ -17,6 +17,7 @@ from wattlease.control.jobs.savings import find_halls, worthwhile
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.round import ParkingNeeds
+from wattlease.control.power import gate
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.commitments import Commitments
@@ -128,7 +129,7 @@ class Evacuation:
         # Jobs leave as their checkpoints end, which keeps no limit on a minute's fall.
         may_leave = not ramp_limit.has_minute_limit(snapshot.inventory.site)
         for limit in _tightest(capacity.near, snapshot.now):
-            if may_leave and limit.id not in promised:
+            if may_leave and limit.id not in promised and self._may_act_for(limit, agenda):
                 self._save_throughput(limit, agenda, capacity, queue)
         halls = list(range(snapshot.inventory.halls))
         for _, job in queue.jobs_in(
@@ -141,6 +142,11 @@ class Evacuation:
                 queue.send(job, "moved", hall)
                 if capacity.has_judged_enough:
                     break
+
+    def _may_act_for(self, limit: Limit, agenda: Agenda) -> bool:
+        """Moves and parks lengthen an event's footprint at both ends, so the gate is asked."""
+        acting = limit.id in self.commitments.acting
+        return acting or gate.objection(agenda, agenda.acting_for(limit.id)) is None
 
     def _save_throughput(
         self, limit: Limit, agenda: Agenda, capacity: Capacity, queue: DepartureQueue

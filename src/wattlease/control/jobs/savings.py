@@ -86,7 +86,7 @@ def find_halls(
         # Caps shed a remainder for less than moving a much larger job would overshoot by.
         if freed_w[row] > excess_w + OVERSHOOT_BANDS * wanted.band_w:
             continue
-        hall = capacity.promise(job, capacity.roomiest(job, halls))
+        hall = capacity.promise_for_event(job, capacity.roomiest(job, halls))
         if hall is not None:
             excess_w -= freed_w[row]
             yield row, job, hall

@@ -4,7 +4,7 @@ Admission, offers, job starts, the at-risk alarm and parking itself all read it.
 from the present state, so a new leader arrives at the same one.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cached_property
@@ -13,7 +13,9 @@ from typing import NamedTuple
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.limits import Limit, lead_s, quick_s
 from wattlease.control.power.bands import Band
+from wattlease.control.power.depths import Depths
 from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.footprints import Footprint, Footprints, HeldTime
 from wattlease.control.power.load import ENDING_S, SLIP_S
 from wattlease.control.power.slots import (
     NEAR_S,
@@ -30,8 +32,6 @@ from wattlease.control.power.standby import NO_RESERVES, Claim, Headroom, Standb
 from wattlease.model.api import LOAN_LEAD_S, LOAN_SLACK_S
 from wattlease.model.timing import LeaseTime
 
-RECOVERY_S = 60.0
-"""How long jobs are taken to be held back after a window, unless the ramp is slower."""
 WAIT_SLACK = 0.003
 MOST_END_TIMES = 6
 """For each scope. Further commitments count on no more jobs ending than the last of these."""
@@ -54,12 +54,14 @@ class Agenda:
         acting: Collection[str],
         busy_s: float,
         standby: Standby = NO_RESERVES,
+        footprints: Footprints | None = None,
     ) -> None:
         """`busy_s` is how long jobs that are moving or being restored will keep the storage."""
         self.floor_cache = floor_cache
         self.limits = sorted(limits, key=lambda limit: limit.due)
         self.now = floor_cache.snapshot.now
         self.standby = standby
+        self.footprints = footprints or Footprints(Depths(floor_cache))
         self._acting = acting
         self._busy_s = busy_s
         site = floor_cache.snapshot.inventory.site
@@ -70,16 +72,24 @@ class Agenda:
         self._near_until: dict[int, LeaseTime] = {}
         self._paused: dict[int, list[Interval]] = {}
         """By scope: when commitments may keep its jobs paused, so that they cannot checkpoint."""
+        self._pausers: dict[int, list[tuple[Limit, float]]] = {}
 
     def under(self, floor_cache: FloorCache, restoring_gb: float = 0.0) -> "Agenda":
         busy_s = self._busy_s + restoring_gb / self._site.storage_gb_per_s
         return Agenda(floor_cache, self.limits, self._acting, busy_s, self.standby)
 
     def of(self, limits: Iterable[Limit]) -> "Agenda":
-        return Agenda(self.floor_cache, limits, self._acting, self._busy_s, self.standby)
+        return self._with(limits, self._acting, self.standby)
 
     def standing(self, standby: Standby) -> "Agenda":
-        return Agenda(self.floor_cache, self.limits, self._acting, self._busy_s, standby)
+        return self._with(self.limits, self._acting, standby)
+
+    def acting_for(self, name: str) -> "Agenda":
+        """As if jobs were already leaving their servers for this event."""
+        return self._with(self.limits, {*self._acting, name}, self.standby)
+
+    def _with(self, limits: Iterable[Limit], acting: Collection[str], standby: Standby) -> "Agenda":
+        return Agenda(self.floor_cache, limits, acting, self._busy_s, standby, self.footprints)
 
     def claiming(self, claim: Claim) -> "Agenda":
         if isinstance(claim, Band):
@@ -95,9 +105,18 @@ class Agenda:
         """One for each reserve, in the order of the claims."""
         if not self.standby.claims:
             return []
-        parking = {x.need.limit.id: x.ready_by for x in reversed(self.slots_by_due)}
+        slots = reversed(self.slots_by_due)
+        parking = {x.need.limit.id: x.ready_by - PARK_HORIZON_S for x in slots}
+        parking |= dict.fromkeys(self._acting, self.now)
         floors = (x.under_load(self.floor_cache, self.standby.load_w) for x in self._band_layers)
-        return rooms(self.standby, self.floor_cache, [*self.limits, *floors], parking, self.lead_s)
+        others = self.footprints.of([*self.limits, *floors], parking)
+        return rooms(self.standby, self.footprints, others)
+
+    @cached_property
+    def holds(self) -> list[Footprint]:
+        """The footprints of caps and pauses. A job that is parked passes the gate to come back."""
+        bands = (band.limit for band in self.standby.bands)
+        return self.footprints.of([*self.limits, *bands, *filter(None, [self._delay])], {})
 
     @cached_property
     def _band_layers(self) -> list[Band]:
@@ -170,7 +189,7 @@ class Agenda:
         floors_w: dict[tuple[int, bool], float] = {}
         counted: defaultdict[tuple[int, bool], set[int]] = defaultdict(lambda: {0})
         needs: list[Need] = []
-        for limit, last_end in self.last_ends():
+        for limit in self.limits:
             if self._asked and limit is self._asked.limit:
                 needs += filter(None, [self._asked.need])
                 continue
@@ -178,13 +197,17 @@ class Agenda:
             if key not in floors_w:
                 floors_w[key] = self.floor_cache.floor(*key).power_w
             if floors_w[key] > limit.target_w:
+                last_end = self.last_end(limit)
                 ends = self.floor_cache.ends_before(*key, last_end)
+                if ends == self.floor_cache.ends_before(*key, limit.due):
+                    last_end = NEVER
                 if len(counted[key]) <= MOST_END_TIMES:
                     counted[key].add(ends)
                 ends = max(each for each in counted[key] if each <= ends)
                 floor = self.floor_cache.floor_after(*key, ends)
                 if floor.power_w > limit.target_w:
-                    needs.append(Need(limit, floor, floor.parking.needed(limit.target_w)))
+                    count = floor.parking.needed(limit.target_w)
+                    needs.append(Need(limit, floor, count, last_end=last_end))
         return needs
 
     @cached_property
@@ -248,29 +271,42 @@ class Agenda:
         return None
 
     def last_ends(self) -> Iterator[tuple[Limit, LeaseTime]]:
-        """For each commitment, the time limit that still ends a job before shedding begins.
+        return ((limit, self.last_end(limit)) for limit in self.limits)
 
-        Earlier events hold jobs back, and jobs get that time back. Even a limit that is above the
-        load does so: more jobs may start, and each is capped at what is thought to be its peak.
-        Nor does a time limit run down while its job waits for the ramp. Another scheduler's jobs
-        may keep all that they were lent in advance.
+    def last_end(self, limit: Limit) -> LeaseTime:
+        """The time limit that still ends a job before shedding must begin for this commitment.
+
+        A time limit may stand still in any footprint. That is so even under a limit that is above
+        the load: more jobs may start, and each is capped at what is thought to be its peak. Another
+        scheduler's jobs may also keep all that they were lent in advance for each hold.
         """
-        if not self.limits:
-            return
-        backlog_s, recovery_s = self.floor_cache.ramp_times_s
-        lent_s, recovery_s = max(backlog_s - SLIP_S, 0.0), max(recovery_s, RECOVERY_S)
-        held_until, delay = self.now + lent_s, self._delay
-        delays = [*filter(None, [delay]), *(band.limit for band in self.standby.bands)]
-        ending_s = ENDING_S + self._site.power_off_s * self.floor_cache.snapshot.inventory.may_sleep
-        lends = self.floor_cache.snapshot.inventory.scheduler_poll_s is not None
-        margin_s = (LOAN_LEAD_S + LOAN_SLACK_S) * lends
-        for limit in sorted([*self.limits, *delays], key=lambda x: x.due):
-            begin = limit.due - self.lead_s
-            if limit is not delay and not limit.standing:
-                yield limit, begin - ending_s - lent_s + max(held_until - max(begin, self.now), 0)
-            lent_s += max(limit.end + recovery_s - max(begin, held_until), 0)
-            lent_s += margin_s
-            held_until = max(held_until, limit.end + recovery_s)
+        inventory, begin = self.floor_cache.snapshot.inventory, limit.due - self.lead_s
+        ending_s = ENDING_S + self._site.power_off_s * inventory.may_sleep
+        lent_s = self._held_time.held_s(begin)
+        if inventory.scheduler_poll_s is not None:
+            earlier = bisect_right(self._hold_dues, limit.due) - limit.lowers
+            lent_s += earlier * (LOAN_LEAD_S + LOAN_SLACK_S)
+        return begin - ending_s - lent_s
+
+    @cached_property
+    def _held_time(self) -> HeldTime:
+        """Nor does a time limit run down while its job waits for the ramp."""
+        backlog_s, return_s = self.floor_cache.ramp_times_s[0], self.footprints.return_s
+        holds = [(self.now, self.now + backlog_s - SLIP_S)]
+        holds += ((x.since, x.until) for x in self.holds)
+        holds += ((since, until + return_s) for since, until in self._standstills)
+        return HeldTime(holds, self.now)
+
+    @cached_property
+    def _hold_dues(self) -> list[LeaseTime]:
+        return sorted([*(x.limit.due for x in self.holds), *(x for x, _ in self._standstills)])
+
+    @cached_property
+    def _standstills(self) -> list[Interval]:
+        """When any job may be paused for a firing, or there may be no leader by plan."""
+        last_due = self.limits[-1].due if self.limits else self.now
+        firings = (x for claim in self.standby.claims for x in claim.longest_firings(last_due))
+        return merged([*firings, *self.footprints.maintenance])
 
     def _parked_by(self, limit: Limit) -> LeaseTime:
         return limit.due - self.lead_s - PARK_FINISH_S
@@ -278,13 +314,34 @@ class Agenda:
     def _place(self, finder: SlotFinder, need: Need, draft: Limit | None = None) -> Slot:
         scope = need.limit.outer
         if scope not in self._paused and need.count:
-            pausing = [x for x in self.limits if x.meets(scope) and not self._gentle(x)]
-            bands = (band for band in self._band_layers if band.limit.meets(scope))
-            pausing += (band.limit for band in bands if band.may_pause(self.floor_cache))
-            self._paused[scope] = merged((self._parked_by(x), x.end) for x in pausing)
-        more = [(self._parked_by(draft), draft.end)] if draft and draft.meets(scope) else []
+            windows = ((self._parked_by(x), x.end) for x, _ in self._pausing(scope))
+            self._paused[scope] = merged([*windows, *self._standstills])
+        drafts = [draft] if draft and draft.meets(scope) else []
+        more = [(self._parked_by(x), x.end) for x in drafts]
         by = self._parked_by(need.limit) - self._power_off_s(need)
-        return finder.place(need, by, self._paused.get(scope, []), more)
+        slot = finder.place(need, by, self._paused.get(scope, []), more)
+        if not (need.count and slot.late_s > 0):
+            return slot
+        pausing = [*self._pausing(scope), *((x, max(self._by_pauses_w(x), 1.0)) for x in drafts)]
+        return slot._replace(paused_j=self._paused_j(slot, pausing))
+
+    def _paused_j(self, slot: Slot, pausing: list[tuple[Limit, float]]) -> float:
+        """A slot that is late may still be kept, so every longer or deeper pause harms it more."""
+        own, since = slot.need.limit, max(self.now, slot.ready_by - slot.need.horizon_s)
+        spans = [(x.due - self.lead_s, x.end, w) for x, w in pausing if x.title != own.title]
+        for claim in self.standby.claims:
+            spans += ((*span, claim.drop_w) for span in claim.longest_firings(own.due))
+        until = own.due - self.lead_s
+        return sum(w * max(min(end, until) - max(begin, since), 0.0) for begin, end, w in spans)
+
+    def _pausing(self, scope: int) -> list[tuple[Limit, float]]:
+        """The limits that may pause its jobs that could be parked, and what each needs of those."""
+        if scope not in self._pausers:
+            needs_w = [(x, self._by_pauses_w(x)) for x in self.limits if x.meets(scope)]
+            bands = (band for band in self._band_layers if band.limit.meets(scope))
+            needs_w += ((band.limit, band.by_pauses_w(self.floor_cache)) for band in bands)
+            self._pausers[scope] = [(limit, w) for limit, w in needs_w if w > 0 and limit.lowers]
+        return self._pausers[scope]
 
     def _power_off_s(self, need: Need) -> float:
         """Once a commitment's last server is on its way down, that time is being spent."""
@@ -292,9 +349,10 @@ class Agenda:
         under_way = need.limit.id in self._acting and not need.count and not asked
         return 0.0 if under_way else self._site.power_off_s
 
-    def _gentle(self, limit: Limit) -> bool:
-        """Whether it is met with every job that could be parked still running."""
-        if self._asked and limit is self._asked.limit:
-            return not self._asked.pauses()
+    def _by_pauses_w(self, limit: Limit) -> float:
+        """What it lacks while every job that could be parked is still running."""
+        asked = self._asked if self.is_asked(limit) else None
+        if asked and not asked.pauses():
+            return 0.0
         floor = self.floor_cache.floor(limit.scope, self.is_near(limit), gentle=True)
-        return floor.power_w <= limit.lowest_w
+        return max(floor.power_w - limit.lowest_w, 1.0 if asked else 0.0)

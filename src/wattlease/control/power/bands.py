@@ -89,9 +89,9 @@ class Band(Claim):
         )
         return max(floors, key=lambda floor: floor.power_w)
 
-    def may_pause(self, floor_cache: FloorCache) -> bool:
-        """Whether its floor takes the pausing of jobs, which then cannot save and be parked."""
-        return self.reach(floor_cache, gentle=True).power_w > self.limit.lowest_w
+    def by_pauses_w(self, floor_cache: FloorCache) -> float:
+        """What its floor takes by pausing jobs, which then cannot save and be parked."""
+        return max(self.reach(floor_cache, gentle=True).power_w - self.limit.lowest_w, 0.0)
 
     def room(self, floor_cache: FloorCache) -> Headroom:
         spare_w = self.floor_w - (reach := self.reach(floor_cache)).power_w

@@ -28,6 +28,7 @@ from wattlease.control.power.catch_ups import (
 )
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.footprints import GLIDE_REACH_S
 from wattlease.control.power.shared_pace import OwedFall, is_steep, lapsing_elsewhere_w, take_turns
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -37,8 +38,6 @@ STEP_S = 1.0
 """A glide sinks this often. Each step costs a new plan."""
 PART = -(10**7)
 """No part of an event has this place, so no other limit has a glide's identity."""
-REACH_S = 30.0
-"""A line that is further above its scope than it sinks in this time can bind no rise."""
 REPLAN_S = 10.0
 """How often the plan for a glide's end is made afresh."""
 
@@ -107,7 +106,7 @@ class Glides:
                 continue  # If it catches up in time, its line begins afresh where the scope is.
             its = heights[limit.identity]
             aim_w = max(its.end_w + room_w, _least_w(limit, view, its.level_w - pace_w * step_s))
-            if aim_w > its.present_w + REACH_S * pace_w:
+            if aim_w > its.present_w + GLIDE_REACH_S * pace_w:
                 continue
             level_w = min(aim_w, max(its.present_w, its.level_w))
             self._heights[limit.identity] = its._replace(level_w=level_w)
@@ -123,7 +122,7 @@ class Glides:
         slowest_w = pace_w / (1 + view.inventory.halls + len(commitments.on_racks()))
         horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
         near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
-        near = [x for x in near if not commitments.is_withheld(x)]
+        near = [x for x in near if x.lowers and not commitments.is_withheld(x)]
         ahead, lowest_w = [], dict[int, float]()
         for limit in sorted(with_pursuits(near + commitments.moving.limits), key=lambda x: x.due):
             if limit.due <= now or limit.target_w >= lowest_w.get(limit.scope, float("inf")):

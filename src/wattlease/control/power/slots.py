@@ -20,6 +20,10 @@ PARK_HORIZON_S = 3600.0
 PARK_FINISH_S = 20.0
 """The time to stop a job and tell its servers to power off, through a failover."""
 SPARE_S = 30.0
+SAME_S = 0.05
+"""Two readings of one calendar time, on the lease clock, differ by less than this."""
+SAME_SHARE = 1e-4
+"""Two sums over the same windows differ by less than this, as the calendar slips."""
 
 Interval = tuple[LeaseTime, LeaseTime]
 
@@ -33,6 +37,8 @@ class Need:
     count: int
     """How many jobs of the floor's parking order it takes."""
     horizon_s: float = PARK_HORIZON_S
+    last_end: LeaseTime = NEVER
+    """If time limits may yet end jobs that it has to count: the latest that is sure to."""
 
     def rows(self, units: Units) -> Ints:
         """Its jobs, but for those that are only about to be placed."""
@@ -82,10 +88,10 @@ class Slot(NamedTuple):
     """Before this, another commitment keeps its jobs paused."""
     late_s: float
     """By how much it would have had to begin already, or before its horizon."""
-    blocked_s: float
-    """If it is late: for how much of the time that is left its jobs may be paused."""
     ready_by: LeaseTime
     """Its deadline, or that of the first of the windows before it that leave no time to park."""
+    paused_j: float = 0.0
+    """If it is late: the energy that other commitments may take by pausing its jobs meanwhile."""
 
     @property
     def holds(self) -> bool:
@@ -108,7 +114,9 @@ class Slot(NamedTuple):
         """Whether it fares worse, and so is not sure to hold `after_s` from now."""
         short_w, late_s = (old.need.short_w, old.late_s) if old else (0.0, -NEVER)
         later = self.late_s > max(late_s + 1e-3, -after_s)
-        later |= self.blocked_s > (old.blocked_s if old else 0.0) + 1e-3
+        later |= self.paused_j > (old.paused_j if old else 0.0) * (1 + SAME_SHARE)
+        if old and self.need.short_w > 0:  # Its last hope is that time limits run on.
+            later |= self.need.last_end < old.need.last_end - SAME_S < NEVER
         return later or self.need.short_w > max(short_w + 1, 0)
 
 
@@ -186,10 +194,7 @@ class SlotFinder:
                 (end for x in paused for _, end in _last_before(x, until)), default=-NEVER
             )
         first = max(self._earliest, ready_by - need.horizon_s)
-        blocked = merged(x for each in paused for x in each) if since < first else []
-        blocked_s = sum(max(min(end, by) - max(begin, first), 0.0) for begin, end in blocked)
-        late_s, blocked_s = first - since, blocked_s * bool(need.count)
-        return Slot(need, since, until, free_from, late_s, blocked_s, ready_by), storing
+        return Slot(need, since, until, free_from, first - since, ready_by), storing
 
     def _storing_beside(self, need: Need) -> list[Interval]:
         """Less the time in which later windows park the same jobs, before this one."""

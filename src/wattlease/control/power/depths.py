@@ -1,0 +1,118 @@
+"""How far a limit may take the site down, from the load that it has today."""
+
+from functools import cached_property
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, excess
+from wattlease.control.bounds import cover
+from wattlease.control.bounds.allowances import chance_cover_w, swings_within_w
+from wattlease.control.limits import Limit, quick_s
+from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.inventory import Inventory
+from wattlease.model.site import TARGET_SLACK
+from wattlease.model.slices import PERIOD_S
+
+OVERSHOOT = 0.01
+"""An event is held this share of its drop under its target, which a reserve then lacks."""
+UNRETURNED = 0.5
+"""A quick shot also covers for silent servers. This share of that stays in a baseline's mean."""
+SLOWER_S = 1.0
+"""No reading shows in time that caps settle this much later than rated."""
+
+
+def least_warning_s(inventory: Inventory) -> float:
+    """With less, an event may find its caps late and pause every job, which leaves no reserve."""
+    return quick_s(inventory.site.timing, inventory.ratings) + SLOWER_S
+
+
+def is_rushed(limit: Limit, inventory: Inventory) -> bool:
+    falls_by = limit.due if limit.target_w < limit.baseline_w else limit.lowest_due
+    warning_s = limit.notice_s + falls_by - limit.start
+    return limit.lowest_w < limit.baseline_w and warning_s < least_warning_s(inventory)
+
+
+class Depths:
+    """For one floor cache. Each pass over the servers is made once, for any number of limits."""
+
+    def __init__(self, floor_cache: FloorCache) -> None:
+        self.floor_cache, self._snapshot = floor_cache, floor_cache.snapshot
+        self._inventory = inventory = floor_cache.snapshot.inventory
+        self._lapse_s = inventory.site.timing.lease_s + inventory.ratings.cap_settle_s
+        self._loads_w: dict[int, float] = {}
+        self._spills_w: dict[int, tuple[Floats, Floats] | None] = {}
+
+    def load_w(self, scope: int) -> float:
+        """What a scope draws with every job let in, back and running freely."""
+        if scope not in self._loads_w:
+            servers_w = self._inventory.total(self.floor_cache.unheld_w, scope)
+            self._loads_w[scope] = servers_w + self._snapshot.overhead_w * (scope == WHOLE_SITE)
+        return self._loads_w[scope]
+
+    def level_w(self, limit: Limit) -> float:
+        """The lowest mean at which the governor may hold its scope."""
+        lowest_w = limit.lowest_w
+        if is_rushed(limit, self._inventory):
+            return 0.0
+        if (drop_w := self.load_w(limit.scope) - lowest_w) <= 0 and lowest_w >= limit.baseline_w:
+            return lowest_w
+        quick = limit.due - limit.start < self._lapse_s
+        # The ripple's peaks must fit in the limit's slack, or the mean is held lower by the rest.
+        under_w = self.lumps_w + max(self._part_ripple_w - TARGET_SLACK * lowest_w, 0.0)
+        return lowest_w - OVERSHOOT * max(drop_w, 0.0) - self.unreturned_w * quick - under_w
+
+    def taken_w(self, scope: int, level_w: float) -> float:
+        """The most that the site's meter loses, if this scope is held at this level."""
+        inside_w = max(self.load_w(scope) - level_w, 0.0)
+        spill_w = self._spill_w(scope)
+        return inside_w + (float(np.interp(inside_w, *spill_w)) if spill_w else 0.0)
+
+    def spills(self, scope: int) -> bool:
+        """Whether to slow this scope's jobs can slow servers outside it too."""
+        return self._spill_w(scope) is not None
+
+    def _spill_w(self, scope: int) -> tuple[Floats, Floats] | None:
+        """A curve from what a scope sheds to the most that its units then lose outside it."""
+        if scope not in self._spills_w:
+            units, self._spills_w[scope] = self._snapshot.units, None
+            if scope != WHOLE_SITE and units.cross(scope):
+                busy_w = excess(self.floor_cache.unheld_w - self._inventory.idle_w)
+                inside_w = units.sum_within(busy_w, scope)
+                rows = np.flatnonzero(inside_w > 0)
+                inside_w, outside_w = inside_w[rows], (units.sum(busy_w) - inside_w)[rows]
+                worst_first = np.argsort(-outside_w / inside_w, kind="stable")
+                shed_w, lost_w = (np.cumsum(x[worst_first]) for x in (inside_w, outside_w))
+                self._spills_w[scope] = np.append(0.0, shed_w), np.append(0.0, lost_w)
+        return self._spills_w[scope]
+
+    @cached_property
+    def unreturned_w(self) -> float:
+        """What a quick shot's cover for silent servers takes from a baseline."""
+        busy_w = self._snapshot.staying_w - self._inventory.idle_w
+        return UNRETURNED * cover.cover_w(busy_w, self._inventory.silent_budget)
+
+    @cached_property
+    def lumps_w(self) -> float:
+        """How far under its target the governor may hold the site: by one job, and for swings."""
+        snapshot = self._snapshot
+        draws, units = snapshot.draws, snapshot.units
+        largest_w = float(units.sum(snapshot.staying_w - draws.rest_w).max(initial=0))
+        return largest_w + swings_within_w(
+            snapshot, units.sum(excess(snapshot.free_high_w - draws.low_w)) / 2, WHOLE_SITE
+        )
+
+    @cached_property
+    def _part_ripple_w(self) -> float:
+        """How far slices may peak over their mean, when a limit needs only some jobs sliced.
+
+        Phases are chosen so that all the jobs together are even. A part chosen by price is not.
+        """
+        snapshot, inventory = self._snapshot, self._inventory
+        pulses = snapshot.draws.pulses(snapshot.units, inventory.min_cap_w, snapshot.has_job)
+        duty = pulses.length_s / PERIOD_S
+        # In any instant a job is in its slice by the chance `duty`, and is in the part by a half.
+        plain_w, variance = (float((pulses.height_w**n * duty * (1 - duty)).sum()) for n in (1, 2))
+        by_chance_w = float(chance_cover_w(plain_w, variance / 4))
+        return min(by_chance_w, ramp_limit.most_ripple_w(inventory.site))

@@ -1,0 +1,208 @@
+"""No commitment is kept at another's cost. Each test goes by the plant's true power."""
+
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.events.test_reserves import book, kill_controllers, take_offer
+from tests.control.live import DAY_S, LiveSite
+from tests.lab.backends.simulated.sites import GPU
+from wattlease.model import api
+from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
+from wattlease.model.standing import StandingLimitRequest
+from wattlease_lab.scenario.schema import JobGroup
+
+HALF_FULL = (JobGroup("work", 10, weight=10),)
+LIMIT_MW = 0.035
+"""Twenty servers reach this with their jobs frozen, but not with ten that can only be capped."""
+
+
+def wait_until(live, at, early_s=0):
+    live.wait(max(live.seconds(at) - early_s - live.world.t_s, 0))
+
+
+def submit_timed_jobs(live, limit_s, count=10):
+    for n in range(count):
+        live.submit(f"timed-{n}", pause="never", time_limit_s=limit_s)
+
+
+def booking_that_counts_on_time_limits():
+    live = LiveSite(changeable=True, jobs=HALF_FULL)
+    booked = live.event("booked", 10, 10, 150, limit_mw=LIMIT_MW)
+    submit_timed_jobs(live, 40)
+    live.wait(15)
+    assert live.state("timed-9") == "running"
+    return live, booked
+
+
+def assert_delivers(live, name):
+    """Call a reserve, and hold the true drop from the last 10 s to what was sold."""
+    terms, calendar = live.ask(api.GetReserve(name)).request, live.world.calendar
+    baseline_mw = live.window_mw(calendar(-10), calendar()).mean()
+    window = calendar(terms.deadline_s + 0.1), calendar(terms.deadline_s + terms.hold_s)
+    assert live.ask(api.CallReserve(name, f"at {live.world.t_s}")).firing
+    wait_until(live, window[1])
+    assert baseline_mw - live.window_mw(*window).max() >= 0.95 * terms.mw
+
+
+def test_no_reserve_is_sold_whose_firing_would_stop_a_bookings_time_limits():
+    live, booked = booking_that_counts_on_time_limits()
+    reserve = book(live, "r", 0.033, for_s=15, deadline_s=2, hold_s=120)
+    assert (reserve.result, reserve.feasible_mw) == ("refused", 0) and "'booked'" in reserve.reason
+    assert book(live, "later", 0.02, from_s=400, deadline_s=2).result == "accepted"
+    live.assert_kept(booked)
+
+
+def test_no_job_starts_on_a_time_limit_that_a_firing_could_stop():
+    live = LiveSite(jobs=HALF_FULL)
+    booked = live.event("booked", 10, 10, 150, limit_mw=LIMIT_MW)
+    assert book(live, "r", 0.033, for_s=25, deadline_s=2, hold_s=125).result == "accepted"
+    submit_timed_jobs(live, 40)
+    live.wait(15)
+    assert_delivers(live, "r")
+    live.assert_kept(booked)
+
+
+def test_a_mandatory_order_stops_no_time_limit_that_a_booking_counts_on():
+    live, booked = booking_that_counts_on_time_limits()
+    order = live.event("order", 5, 130, drop_mw=0.033, mandatory=True)
+    live.assert_kept(booked)
+    assert "nothing is shed for it, since event 'booked'" in order.reason
+    assert live.ask(api.GetEvent("order")).verdict == "short"
+
+
+def test_a_booking_whose_time_limits_have_slipped_is_not_given_up():
+    live, booked = booking_that_counts_on_time_limits()
+    kill_controllers(live)
+    live.wait(50)
+    for controller in live.cluster.controllers:
+        controller.revive()
+    live.wait(12)
+    assert live.status().at_risk
+    live.event("meanwhile", 5, 70, drop_mw=0.033)
+    live.assert_kept(booked)
+
+
+def test_no_minute_ramp_is_applied_whose_glide_would_stop_a_bookings_time_limits():
+    live = LiveSite(changeable=True, jobs=())
+    booked = live.event("booked", 10, 10, 165, limit_mw=0.05)
+    submit_timed_jobs(live, 55, 20)
+    live.wait(10)
+    assert live.state("timed-19") == "running"
+    live.apply(ramp_mw_per_min=0.04)
+    live.assert_kept(booked)
+
+
+def test_no_job_starts_on_a_time_limit_that_maintenance_could_stop():
+    live = LiveSite(6, jobs=())
+    booked = live.event("booked", 2, 8, 211, limit_mw=0.018)
+    assert not live.ask(api.StartMaintenance(live.world.calendar(120))).ending
+    submit_timed_jobs(live, 102, 6)
+    live.wait(5)
+    kill_controllers(live)
+    live.wait(113)
+    for controller in live.cluster.controllers:
+        controller.revive()
+    live.assert_kept(booked)
+
+
+def test_a_mandatory_limit_pauses_no_parking_job_though_a_cap_has_failed():
+    jobs = (JobGroup("work", 20, checkpoint_gb=30),)
+    live = LiveSite(jobs=jobs, layout={"storage_gb_per_s": 70})
+    booked = live.take_offer("booked", 10, hold_s=10, notice_s=75)
+    terms = StandingLimitRequest("feed?", 1e-4, 4)
+    floor_mw = live.ask(api.BookStandingLimit(terms)).feasible_floor_mw
+    terms = replace(terms, id="feed", floor_mw=floor_mw)
+    assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
+    live.cluster.plant.physics.stuck[0] = True
+    live.ask(api.SetLimit("feed", 1, 0.001, mandatory=True))
+    live.assert_kept(booked)
+
+
+def test_a_reserve_has_its_load_back_after_an_event_that_could_park():
+    slow_boots = (replace(GPU, boot_s=60),)
+    live = LiveSite(server_types=slow_boots, jobs=(JobGroup("work", 20, checkpoint_gb=1),))
+    take_offer(live, "r", 0.8, from_s=140, deadline_s=2)
+    live.assert_kept(live.take_offer("event", 10, hold_s=5, notice_s=60))
+    wait_until(live, live.ask(api.GetReserve("r")).request.start, -1)
+    assert_delivers(live, "r")
+
+
+def test_a_reserve_has_its_load_back_after_an_event_under_a_minute_ramp():
+    live = LiveSite(layout={"ramp_mw_per_min": 0.03})
+    take_offer(live, "r", 0.8, from_s=100, deadline_s=2)
+    live.take_offer("event", 10, hold_s=20)
+    live.wait(101)
+    assert_delivers(live, "r")
+
+
+def test_no_job_is_parked_for_throughput_until_a_reserve_can_spare_it():
+    live = LiveSite()
+    take_offer(live, "r", 0.85, for_s=60, deadline_s=2)
+    assert live.event("event", 10, 1800, 105, drop_mw=0.088).result == "accepted"
+    live.wait(30)
+    assert_delivers(live, "r")
+    live.wait(60)
+    assert live.status().jobs["parked"] > 5
+
+
+def test_a_glide_leaves_a_reserve_its_load():
+    live = LiveSite(layout={"ramp_mw_per_min": 0.07})
+    take_offer(live, "r", 0.7, for_s=80, deadline_s=2.5)
+    event = live.take_offer("event", 10, notice_s=86)
+    live.wait(76)
+    assert_delivers(live, "r")
+    live.assert_kept(event)
+
+
+def test_a_halls_limit_counts_from_the_load_that_the_hall_has_today():
+    live = LiveSite(jobs=(JobGroup("work", 6),), layout={"halls": 2})
+    event = live.event("hall", 10, 60, 80, hall="0", limit_mw=0.026)
+    for n in range(14):
+        live.submit(f"more-{n}", pause="freeze")
+    live.wait(60)
+    live.as_if_measured(*(f"more-{n}" for n in range(14)))
+    take_offer(live, "r", 0.9, from_s=30, for_s=40, deadline_s=2)
+    live.wait(45)
+    assert_delivers(live, "r")
+    live.assert_kept(event)
+
+
+def test_a_halls_event_counts_what_its_jobs_lose_in_other_halls():
+    live = LiveSite(30, jobs=(JobGroup("work", 10, nodes=3, spread=True),), layout={"halls": 3})
+    take_offer(live, "r", 0.4, deadline_s=2)
+    event = live.take_offer("hall", 10, hold_s=40, hall="0")
+    live.wait(22)
+    assert_delivers(live, "r")
+    live.assert_kept(event)
+
+
+def test_drains_go_no_faster_than_a_reserve_can_spare_their_load():
+    live = LiveSite(40, jobs=(JobGroup("work", 20),), layout={"halls": 2, "ramp_mw_per_s": 0.006})
+    take_offer(live, "r", 0.9, deadline_s=2)
+    drained = {x.name for x in live.cluster.site.servers if x.hall == "0"}
+    live.ask_together([api.DrainNode(name) for name in sorted(drained)])
+    live.wait(10)
+    assert_delivers(live, "r")
+    live.wait(240)
+    jobs = live.ask(api.ListJobs()).items
+    assert all(x.state == "running" and drained.isdisjoint(x.servers) for x in jobs)
+
+
+def test_a_mandatory_order_beside_a_reserve_promises_what_a_refusal_offers():
+    live = LiveSite()
+    assert book(live, "r", 0.004, deadline_s=2).result == "accepted"
+    offered_mw = live.event("refused", 10, drop_mw=0.118).feasible_mw
+    order = live.event("order", 10, drop_mw=0.118, mandatory=True)
+    assert order.feasible_mw == pytest.approx(offered_mw, rel=0.02) and offered_mw > 0.05
+
+
+def test_bookings_cannot_take_a_mandatory_orders_place():
+    live = LiveSite()
+    for n in range(api.MAX_LIVE_EVENTS // 400):
+        edges = [live.world.calendar(DAY_S + 1800 * (401 * n + x)) for x in range(401)]
+        rows = tuple(ScheduleInterval(*x, limit_mw=0.1) for x in pairwise(edges))
+        assert live.ask(api.SubmitSchedule(ScheduleRequest(f"week-{n}", rows))).result == "accepted"
+    assert live.event("plain", 5, 5, drop_mw=0.03).code == "over_limit"
+    live.assert_kept(live.event("order", 5, 5, drop_mw=0.03, mandatory=True))
