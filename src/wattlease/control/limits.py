@@ -68,6 +68,8 @@ class Limit:
     shed_w: float = 0.0
     """The part of its drop that was already owed at the time of that amendment."""
     mandatory: bool = False
+    adds_up: bool = False
+    """It is a drop and no limit, so a reserve's firing comes on top of it."""
     firm: bool = True
     """False for a mandatory order with nothing promised, whose target is only its scope's peak."""
 

@@ -36,6 +36,15 @@ def booking_that_counts_on_time_limits():
     return live, booked
 
 
+def site_full_of_timed_jobs():
+    live = LiveSite(changeable=True, jobs=())
+    booked = live.event("booked", 10, 10, 165, limit_mw=0.05)
+    submit_timed_jobs(live, 55, 20)
+    live.wait(10)
+    assert live.state("timed-19") == "running"
+    return live, booked
+
+
 def assert_delivers(live, name):
     """Call a reserve, and hold the true drop from the last 10 s to what was sold."""
     terms, calendar = live.ask(api.GetReserve(name)).request, live.world.calendar
@@ -56,10 +65,10 @@ def test_no_reserve_is_sold_whose_firing_would_stop_a_bookings_time_limits():
 
 def test_no_job_starts_on_a_time_limit_that_a_firing_could_stop():
     live = LiveSite(jobs=HALF_FULL)
-    booked = live.event("booked", 10, 10, 150, limit_mw=LIMIT_MW)
-    assert book(live, "r", 0.033, for_s=25, deadline_s=2, hold_s=125).result == "accepted"
-    submit_timed_jobs(live, 40)
-    live.wait(15)
+    booked = live.event("booked", 10, 10, 210, limit_mw=LIMIT_MW)
+    assert book(live, "r", 0.025, for_s=60, deadline_s=2, hold_s=155).result == "accepted"
+    submit_timed_jobs(live, 80)
+    live.wait(40)
     assert_delivers(live, "r")
     live.assert_kept(booked)
 
@@ -73,23 +82,19 @@ def test_a_mandatory_order_stops_no_time_limit_that_a_booking_counts_on():
 
 
 def test_a_booking_whose_time_limits_have_slipped_is_not_given_up():
-    live, booked = booking_that_counts_on_time_limits()
+    live, booked = site_full_of_timed_jobs()
     kill_controllers(live)
     live.wait(50)
     for controller in live.cluster.controllers:
         controller.revive()
     live.wait(12)
     assert live.status().at_risk
-    live.event("meanwhile", 5, 70, drop_mw=0.033)
+    live.event("meanwhile", 5, 95, drop_mw=0.01)
     live.assert_kept(booked)
 
 
 def test_no_minute_ramp_is_applied_whose_glide_would_stop_a_bookings_time_limits():
-    live = LiveSite(changeable=True, jobs=())
-    booked = live.event("booked", 10, 10, 165, limit_mw=0.05)
-    submit_timed_jobs(live, 55, 20)
-    live.wait(10)
-    assert live.state("timed-19") == "running"
+    live, booked = site_full_of_timed_jobs()
     live.apply(ramp_mw_per_min=0.04)
     live.assert_kept(booked)
 
@@ -107,15 +112,26 @@ def test_no_job_starts_on_a_time_limit_that_maintenance_could_stop():
     live.assert_kept(booked)
 
 
+def test_no_job_is_moved_whose_failed_save_could_keep_it_into_a_booking():
+    live = LiveSite(6, jobs=(), layout={"halls": 2, "ramp_mw_per_min": 1})
+    live.submit("timed", pause="freeze", time_limit_s=100)
+    live.submit("other", pause="never", time_limit_s=100)
+    live.wait(10)
+    assert live.event("booked", 10, 10, 300, limit_mw=0.009).result == "accepted"
+    assert live.ask(api.MoveJob("timed")).code == "conflict"
+    live.ask(api.CancelEvent("booked"))
+    assert live.ask(api.MoveJob("timed")).state == "leaving"
+
+
 def test_a_mandatory_limit_pauses_no_parking_job_though_a_cap_has_failed():
     jobs = (JobGroup("work", 20, checkpoint_gb=30),)
     live = LiveSite(jobs=jobs, layout={"storage_gb_per_s": 70})
-    booked = live.take_offer("booked", 10, hold_s=10, notice_s=75)
+    booked = live.take_offer("booked", 10, hold_s=10, notice_s=150)
     terms = StandingLimitRequest("feed?", 1e-4, 4)
     floor_mw = live.ask(api.BookStandingLimit(terms)).feasible_floor_mw
     terms = replace(terms, id="feed", floor_mw=floor_mw)
     assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
-    live.cluster.plant.physics.stuck[0] = True
+    live.cluster.plant.physics.stuck[:2] = True
     live.ask(api.SetLimit("feed", 1, 0.001, mandatory=True))
     live.assert_kept(booked)
 
@@ -147,6 +163,14 @@ def test_no_job_is_parked_for_throughput_until_a_reserve_can_spare_it():
     assert live.status().jobs["parked"] > 5
 
 
+def test_a_drop_leaves_room_for_a_firing_that_may_still_be_held():
+    live = LiveSite()
+    alone_mw = live.event("alone", 10, notice_s=20, drop_mw=99).feasible_mw
+    assert book(live, "r", 0.04, for_s=5, deadline_s=2, hold_s=60).result == "accepted"
+    assert 0.03 < live.take_offer("drop", 10, notice_s=20).request.drop_mw < alone_mw - 0.04
+    assert live.event("limit", 10, notice_s=20, limit_mw=0.035).result == "accepted"
+
+
 def test_a_glide_leaves_a_reserve_its_load():
     live = LiveSite(layout={"ramp_mw_per_min": 0.07})
     take_offer(live, "r", 0.7, for_s=80, deadline_s=2.5)
@@ -157,12 +181,8 @@ def test_a_glide_leaves_a_reserve_its_load():
 
 
 def test_a_halls_limit_counts_from_the_load_that_the_hall_has_today():
-    live = LiveSite(jobs=(JobGroup("work", 6),), layout={"halls": 2})
-    event = live.event("hall", 10, 60, 80, hall="0", limit_mw=0.026)
-    for n in range(14):
-        live.submit(f"more-{n}", pause="freeze")
-    live.wait(60)
-    live.as_if_measured(*(f"more-{n}" for n in range(14)))
+    live = LiveSite(layout={"halls": 2})
+    event = live.event("hall", 10, 60, 20, hall="0", baseline_mw=0.031, drop_mw=0.001)
     take_offer(live, "r", 0.9, from_s=30, for_s=40, deadline_s=2)
     live.wait(45)
     assert_delivers(live, "r")

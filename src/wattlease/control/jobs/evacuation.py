@@ -169,7 +169,7 @@ class Evacuation:
         if moving:
             return
         for _, job in queue.jobs_in(_few(limit, agenda, savings.parks)):
-            if queue.has_room(job) and capacity.has_storage_for(job):
+            if queue.has_room(job) and capacity.may_leave(job):
                 self.commitments.act_for(limit.id, Preparations([job.number]))
                 queue.send(job, "parked")
 

@@ -288,6 +288,19 @@ class Agenda:
             lent_s += earlier * (LOAN_LEAD_S + LOAN_SLACK_S)
         return begin - ending_s - lent_s
 
+    def can_wait_for(self, hall: int, ends_at: LeaseTime, delay_s: float) -> bool:
+        """Whether a job whose time limit ends it then may be held up for so long."""
+        return not any(
+            ends_at < last_end <= ends_at + delay_s and limit.covers(hall)
+            for limit, last_end in self._counting_on_ends
+        )
+
+    @cached_property
+    def _counting_on_ends(self) -> list[tuple[Limit, LeaseTime]]:
+        floor = self.floor_cache.floor
+        deep = (x for x in self.limits if floor(x.scope, self.is_near(x)).power_w > x.target_w)
+        return [(limit, self.last_end(limit)) for limit in deep]
+
     @cached_property
     def _held_time(self) -> HeldTime:
         """Nor does a time limit run down while its job waits for the ramp."""
