@@ -115,10 +115,10 @@ def test_no_job_starts_on_a_time_limit_that_maintenance_could_stop():
 def test_no_job_is_moved_whose_failed_save_could_keep_it_into_a_booking():
     live = LiveSite(6, jobs=(), layout={"halls": 2, "ramp_mw_per_min": 1})
     assert live.event("booked", 10, 10, 300, limit_mw=0.009).result == "accepted"
-    live.submit("timed", pause="freeze", time_limit_s=100)
+    live.submit("timed", checkpoint="api", pause="freeze", time_limit_s=100)
     live.submit("other", pause="never", time_limit_s=100)
     live.wait(10)
-    assert live.ask(api.MoveJob("timed")).code == "conflict"
+    assert "its time limit" in live.ask(api.MoveJob("timed")).message
     live.ask(api.CancelEvent("booked"))
     assert live.ask(api.MoveJob("timed")).state == "leaving"
 
