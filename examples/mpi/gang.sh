@@ -25,7 +25,9 @@ if [ "$WATTLEASE_RANK" != 0 ]; then
     until [ -f "$order" ]; do sleep 0.2; done
     helper=$(cat "$order")
     rm "$order"
-    exec sh -c "$helper"
+    trap : USR1 USR2 # An order's signal reaches this server's processes through mpirun.
+    sh -c "$helper"
+    exit
 fi
 
 hosts=localhost:$per_server

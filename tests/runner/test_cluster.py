@@ -173,3 +173,19 @@ def test_an_instance_that_wakes_after_being_declared_dead_is_fenced_and_stopped(
     assert eventually(lambda: runner.scan() is None)
     assert box.client.job("job").checkpoint.number == first.number
     assert successor.scan().token > old.token
+
+
+def test_lammps_ends_the_same_through_moves_as_it_starts_and_a_drain_as_it_ends(yard, box):
+    script, end = yard.folder / "examples/lammps/in.melt", yard.results / "end"
+    expected = examples.undisturbed_lammps(yard, 20_000)
+    waits = f'shell "echo >> {end}; until [ -e stop ]; do sleep 0.1; done"\n'
+    script.write_text(script.read_text().replace("write_dump", f"{waits}write_dump"))
+    submit(box, examples.lammps(yard, "job.dump", steps=20_000))
+    for _ in range(2):
+        move(box)
+        eventually(lambda: output(box))
+    eventually(end.exists, 300)
+    wattlease(box, "node", "drain", *until(box, "job", state="running").servers)
+    done = until(box, "job", state="done")
+    assert (end.read_text(), done.went_back) == ("\n", "")
+    assert (yard.results / "job.dump").read_bytes() == expected

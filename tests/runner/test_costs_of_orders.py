@@ -112,3 +112,18 @@ def test_an_independent_rank_that_is_done_asks_for_a_checkpoint_until_one_is_log
     assert kept(gang[1], "done") and starts(gang[0], 2) and scan(gang[1]).wants_save
     gang[1].acknowledge(1)
     eventually(lambda: not scan(gang[1]).wants_save)
+
+
+def test_a_rank_that_fails_meanwhile_stays_until_that_checkpoint_is_logged(yard):
+    body = "listen(); wait(); print('ends', os.getpid()); save('done') if rank else sys.exit(3)"
+    gang = yard.launch_gang(job(yard, body, files=("*",), servers=2, independent=True))
+    assert all(starts(runner, 1) for runner in gang)
+    (yard.work("b") / "stop").touch()
+    eventually(lambda: scan(gang[1]).wants_save)
+    (yard.work("a") / "stop").touch()
+    eventually(lambda: "ends" in gang[0].log(1))
+    eventually(lambda: not Path("/proc", gang[0].log(1).split()[-1]).exists())
+    gang[1].save(1, hold=False)
+    assert kept(gang[1], "done") and snapshot(gang[0], 1) and scan(gang[0]).exit_code is None
+    gang[1].acknowledge(1)
+    assert exit_code(gang[0]) == 3 and starts(gang[0], 1)

@@ -64,7 +64,7 @@ class DumpCopier:
             cause = self.stateless.doubt_of_dump(reading) or cause
         if gang.on_any_rank(bool(cause)):
             raise UnfitCopyError(cause)
-        if not gang.on_any_rank(reading.is_number):
+        if not gang.on_any_rank(reading.is_number or (self._independent and not reading.is_none)):
             raise SaveRefusedError("its check finds no saved progress yet")
         grown = reading.progress > floor
         if gang.on_any_rank(grown) if gang.confers else grown:

@@ -15,8 +15,9 @@ from wattlease.job.attendance import GangMember, SaveRefusedError
 from wattlease.job.mailbox import say
 from wattlease.job.stuck_saves import STUCK_VARIABLE
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, signal_named
-from wattlease.model.tasks import WANTS_SAVE_FROM_FORMAT, Start
+from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
+from wattlease.runner.done_ranks import DoneRanks
 from wattlease.runner.dump_copier import DumpCopier, UnfitCopyError
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.handlers import HandlerWatch
@@ -76,9 +77,7 @@ class ExitMode:
         """This run of the program has been seen with its handler, once it was past its start."""
         self._tie = why_tied(HERE)
         """Why it would save under another name in any working folder but its first."""
-        self._began_done = False
-        self._done_in = 0
-        """The last checkpoint that it has handed over since its check has printed done."""
+        self._done = DoneRanks(start, self._member, self._clock)
         self._last_exit = 0
         """The order at which the program was last stopped, if its files were handed over."""
         self._saved_after_s = 0.0
@@ -91,9 +90,9 @@ class ExitMode:
         """Run the program, and again after each checkpoint, until it really ends."""
         if refusal := self._begin():
             return refusal
-        while not (code := self._poll()):
+        while not (code := self._poll()) or self._done.holds_up_a_failure():
             self._watch(running=code is None)
-            proposal = self._member.agree(extra=code is None)
+            proposal = self._member.agree(extra=code != 0)
             if not proposal.extra:
                 if (code := self._conclude()) == 0:
                     return 0
@@ -126,7 +125,8 @@ class ExitMode:
                 self._dumps.look(verdict.lapse_s * (verdict.outcome != "due"))
             if self._handlers.is_due():
                 status = replace(status, unmovable=self._why_unmovable())
-        if (status := replace(status, wants_save=self._wants_save())) != self._member.status:
+        wants_save = self._done.meet(self._left is not None and self._left.progress == DONE)
+        if (status := replace(status, wants_save=wants_save)) != self._member.status:
             self._member.status = status
             self._member.report(waiting=False)
 
@@ -147,14 +147,6 @@ class ExitMode:
         loading = self._is_starting() and not dumps.rhythm.dumps_s
         in_doubt = verdict.outcome == "passed" and self._launched_at > NONE and self._confers
         return in_doubt and 0 < verdict.lapse_s < dumps.quiet_s and not loading
-
-    def _wants_save(self) -> bool:
-        """Until a checkpoint says that this rank is done, another's failure would run it again."""
-        finished = self._left is not None and self._left.progress == DONE
-        if not (finished and self._rule.independent) or self._began_done:
-            return False
-        logged = 0 < self._done_in <= self._member.mailbox.read_orders().acknowledged
-        return not (logged or 0 < self._start.format < WANTS_SAVE_FROM_FORMAT)
 
     def _poll(self) -> int | None:
         """The exit code of a program that was not told. If its check prints done, that is 0."""
@@ -223,7 +215,7 @@ class ExitMode:
             say(f"its check {reading}")
             return CHECK_FAILED if reading.ran else CANNOT_START
         if restored:
-            self._floor, self._began_done = reading.progress, reading.progress == DONE
+            self._floor, self._done.logged = reading.progress, reading.progress == DONE
             self._go_on(reading, gang_has_state=True)
         elif reading.progress > NONE:
             return self._fail_for_good(
@@ -263,6 +255,7 @@ class ExitMode:
             self._require_savable(number)
             at_work = not self._is_starting() or len(self._dumps.rhythm.dumps_s) > 1
             cause = self._handlers.objection(self._program) if tells and at_work else ""
+            cause = cause or "a rank has failed" * self._done.has_failed
             ready, hindrance = not tells or self._is_ready(), DEAF * bool(cause)
         except Exception as error:  # No error of ours may cost the program its life.
             cause, hindrance = str(error) or repr(error), REFUSED
@@ -288,7 +281,8 @@ class ExitMode:
 
     def _has_new_dump(self) -> bool:
         reading = self._read(HERE)
-        return self._member.on_any_rank(reading.is_number and reading.progress > self._floor)
+        counts = reading.is_number or self._rule.independent
+        return self._member.on_any_rank(counts and reading.progress > self._floor)
 
     def _is_between_dumps(self) -> bool:
         """An order must bring progress on every rank, so one that is between dumps is enough."""
@@ -309,7 +303,8 @@ class ExitMode:
         if not self._rule.check:
             raise ValueError("it was submitted with no check, so it is never told to save")
         self._member.discard_checkpoints(before=number)
-        if self._program.poll() is not None and self._read(HERE).progress != DONE:
+        ended = self._program.poll() is not None and not self._done.has_failed
+        if ended and self._read(HERE).progress != DONE:
             raise ValueError("a rank has ended, and its check does not print done")
         # Its state may have grown since it last wrote it. Only its description says how far.
         self._files.check(declared_bytes(self._start.spec) if self._tells else 0)
@@ -452,7 +447,7 @@ class ExitMode:
         """Answer the orders that stand. With no reading, the program runs on meanwhile."""
         if (proposal := self._member.agree()).save:
             self._member.attend(proposal, partial(self._copy, stopped_at), self._copier.work_s)
-            self._done_in = self._member.status.saved * (self._floor == DONE)
+            self._done.handed_in = self._member.status.saved * (self._floor == DONE)
 
     def _copy(self, stopped_at: CheckResult | None, folder: Path) -> None:
         verdict, wish = self._verdict, self._member.agree()

@@ -7,6 +7,7 @@ from tests.control.jobs.test_troubled_saves import fail_over
 from wattlease.model import api
 from wattlease.model.jobs import REHEARSAL_S
 from wattlease.model.ports import SaveError
+from wattlease.model.tasks import Failed
 from wattlease_lab.plant.server import PlantServer
 
 
@@ -44,9 +45,13 @@ def test_work_that_an_order_has_cost_stays_on_show(says):
 
 
 def test_so_does_work_that_a_failure_has_cost():
-    live = running("tears")
-    live.wait(3 * REHEARSAL_S)
-    assert job(live).checkpoint and "125" in job(live).went_back
+    live = running()
+    server = live.cluster.site.index_of[job(live).servers[0]]
+    failures, now = live.leader.jobs.instances.failures, live.snapshot().now
+    failures.hear(server, Failed(job(live).token, 139, "it crashed"), now)
+    failures.exited(live.leader.ledger.job_named["j"], [server], now)
+    live.wait(REHEARSAL_S + 20)
+    assert job(live).checkpoint and "139" in job(live).went_back
 
 
 def test_a_job_that_cannot_be_told_says_why_and_backs_no_offer_to_park_it(says):
@@ -74,10 +79,10 @@ def test_a_program_whose_slow_saves_fail_is_left_to_work_for_most_of_the_time(mo
     live, began = rehearsed(), {}
 
     def fail_slowly(_, number):
-        if live.world.now > began.setdefault(number, live.world.now) + 62:
+        if live.world.now > began.setdefault(number, live.world.now) + 50:
             raise SaveError("the stores are out of reach")
 
     monkeypatch.setattr(PlantServer, "snapshot", fail_slowly)
     live.ask(api.CheckpointJob("j"))
-    live.wait(400)
+    live.wait(380)
     assert len(began) == 2
