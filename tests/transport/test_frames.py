@@ -109,7 +109,7 @@ def dial_with_plain_tls(listener, pair, key, version=SSL.TLS1_3_VERSION):
     """The documented format, from a client that takes any listener and signs with `key`."""
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_max_proto_version(version)
-    context.set_alpn_protos([b"wattlease/4"])
+    context.set_alpn_protos([b"wattlease/5"])
     if key is not None:
         name, now = x509.Name.from_rfc4514_string("CN=any"), datetime.now(UTC)
         draft = x509.CertificateBuilder(name, name, key.public_key(), 7, now, now)
