@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from wattlease.model.jobs import ShardKey
 from wattlease.model.leases import Phase
-from wattlease.model.ports import Rank, Runner, SaveError, Shipper, Transfer
+from wattlease.model.ports import LocalCheckpoint, Rank, Runner, SaveError, Shipper, Transfer
 from wattlease.model.tasks import (
     MAX_CAUSE,
     Described,
@@ -21,6 +21,7 @@ from wattlease.model.tasks import (
     Stop,
     Stopped,
     TenantsSet,
+    WantsSave,
 )
 
 NOT_HELD = "the job has gone on from this checkpoint"
@@ -54,7 +55,7 @@ class RankLifecycle:
         self._stop: Stop | None = None
         self._newest_save = 0
         self._save: Save | None = None
-        self._upload: tuple[Transfer, float] | None = None
+        self._upload: tuple[Transfer, LocalCheckpoint] | None = None
         self._saved: Saved | None = None
         self._unanswered: Saved | None = None
         """Its shard is stored, and no leader has said yet whether that checkpoint counts."""
@@ -106,8 +107,12 @@ class RankLifecycle:
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
-        if rank is not None and rank.exit_code is None and self._runner.lacks_room():
-            return *replies, LacksRoom(rank.token)
+        if rank is None or rank.exit_code is not None:
+            return replies
+        if rank.wants_save:
+            replies = *replies, WantsSave(rank.token)
+        if rank.unmovable or self._runner.lacks_room():
+            return *replies, LacksRoom(rank.token, rank.unmovable[:MAX_CAUSE])
         return replies
 
     def poll(self) -> None:
@@ -266,14 +271,15 @@ class RankLifecycle:
         if snapshot := self._runner.snapshot(save.number):
             key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
             transfer = self._shipper.upload(key, save.token, folder, save.stores, save.exact)
-            self._upload = transfer, snapshot.progress_s
+            self._upload = transfer, snapshot
 
-    def _uploaded(self, save: Save, transfer: Transfer, progress_s: float) -> Saved:
+    def _uploaded(self, save: Save, transfer: Transfer, local: LocalCheckpoint) -> Saved:
         if transfer.shard is None:
             raise SaveError(transfer.error)
         if not self._holds(save):
             raise SaveError(NOT_HELD)
-        return Saved(save.token, save.number, transfer.shard, transfer.boots, progress_s)
+        saved = Saved(save.token, save.number, transfer.shard, transfer.boots, local.progress_s)
+        return replace(saved, resumed=local.resumed)
 
     def _holds(self, save: Save) -> bool:
         """The leader stops a job on the answer to a hold, so any work since then would be lost."""
@@ -287,7 +293,7 @@ class RankLifecycle:
 
     def _end_save(self, saved: Saved) -> None:
         if rank := self._runner.scan():  # The last look was before the rank's answer.
-            saved = replace(saved, rehearsal=rank.rehearsal)
+            saved = replace(saved, rehearsal=rank.rehearsal, went_back=rank.went_back[:MAX_CAUSE])
         self._saved, self._save = saved, None
         self.replies.append(saved)
         self._drop_upload()

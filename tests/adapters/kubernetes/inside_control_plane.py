@@ -1,5 +1,6 @@
 """The adapter with a real API server and a fake leader. `real_clusters.py` runs these."""
 
+import json
 import subprocess
 import sys
 import time
@@ -238,6 +239,24 @@ def test_an_owner_can_neither_take_the_gate_off_nor_opt_out_while_it_is_closed(r
     assert refusal("annotate", "pod/held", "note=mine") is None
 
 
+def test_a_pod_that_names_a_variable_twice_is_gated_like_any_other(rig):
+    rig.close_gate()
+    twice = [{"name": "LEVEL", "value": value} for value in ("info", "debug")]
+    assert gates_of_a_new_pod(container={"env": twice}) == ["wattlease/power"]
+
+
+def test_while_the_gate_is_closed_no_pod_may_be_resized_to_more_cpus(rig):
+    def resize(cpu):
+        change = {"spec": {"containers": [{"name": "main", "resources": {"limits": {"cpu": cpu}}}]}}
+        return refusal("patch", "pod/small", "--subresource=resize", f"-p{json.dumps(change)}")
+
+    create(pod("small", pod_spec(SLEEP, schedulingGates=[{"name": "theirs"}])))
+    eventually(lambda: resize("2") is None)
+    rig.close_gate()
+    assert "limit on CPUs" in eventually(lambda: resize("2"))
+    assert resize("20m") is None
+
+
 def test_with_no_adapter_the_gate_stays_closed_until_one_command_lifts_it(rig):
     rig.close_gate()
     create(pod("held", pod_spec(SLEEP, schedulingGates=[{"name": "theirs"}])))
@@ -252,6 +271,35 @@ def test_a_job_is_lent_the_time_that_it_waits_at_the_gate(rig):
     rig.close_gate()
     create(job("timed", pod_spec(SLEEP), activeDeadlineSeconds=100))
     rig.until(lambda: get("job/timed")["spec"]["activeDeadlineSeconds"] == 100 + 300 + 60)
+
+
+@pytest.mark.parametrize("how", [(), ("--server-side", "--force-conflicts")])
+def test_a_job_keeps_its_loan_when_its_manifest_is_applied_again(rig, how):
+    def applied(own_s):
+        manifest = job("timed", pod_spec(SLEEP), activeDeadlineSeconds=own_s)
+        kubectl("apply", "-f-", *how, given=manifest)
+        return get("job/timed")["spec"]["activeDeadlineSeconds"]
+
+    applied(100)
+    rig.until(lambda: get("job/timed")["spec"]["activeDeadlineSeconds"] == 100 + 300)
+    assert [applied(100), applied(100), applied(1000)] == [400, 400, 1300]
+
+
+def test_a_new_pod_is_lent_the_time_to_answer_its_probes_unless_one_is_hasty(rig):
+    def made(timeout_s):
+        probes = {
+            "livenessProbe": {"exec": {"command": ["true"]}, "timeoutSeconds": 10},
+            "readinessProbe": {"httpGet": {"port": 80}, "timeoutSeconds": timeout_s},
+        }
+        new = pod("trial", pod_spec(SLEEP, probes))
+        return msgspec.convert(create(new, "--dry-run=server"), Pod)
+
+    rig.until(lambda: grace_of_a_new_pod(30)[1])
+    patient, hasty, pattern = made(3), made(2), pattern_of(JobSpec("w"))
+    assert patient.metadata.annotations["wattlease/probe-s"] == "10"
+    timeouts_s = [x.spec.containers[0].liveness_probe.timeout_seconds for x in (patient, hasty)]
+    assert timeouts_s == [44, 10]
+    assert not objection(patient, pattern) and "probe" in objection(hasty, pattern)
 
 
 def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):

@@ -18,7 +18,7 @@ from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.gate import GATED
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.term import TermParts
-from wattlease.ledger.entries import Change
+from wattlease.ledger.entries import Change, InstanceFound
 from wattlease.ledger.records import JobRecord
 from wattlease.model import tasks
 from wattlease.model.timing import LeaseTime
@@ -68,7 +68,7 @@ class JobDesk:
         self.roll_call.tick(view)
         self.instances.tick(view, self.evacuation.sleepy, self.evacuation.promised.owed)
         self.tenants.tick(view)
-        self.time_limits.tick(view)
+        self.time_limits.tick(view, self.checkpoints.holding())
         self.scheduler.tick(view.now)
 
     def arrange(self, view: SiteSnapshot, saves_wait: Mask, gated: bool, may_raise: bool) -> None:
@@ -92,7 +92,9 @@ class JobDesk:
             case tasks.Saved():
                 self.checkpoints.saved(server, reply, now)
             case tasks.LacksRoom():
-                self.checkpoints.lacks_room(server, reply.token)
+                self.checkpoints.lacks_room(server, reply, now)
+            case tasks.WantsSave():
+                self.checkpoints.wants_save(server, reply.token, now)
             case tasks.Failed():
                 self.instances.failures.hear(server, reply, now)
             case tasks.Stopped():
@@ -114,4 +116,6 @@ class JobDesk:
                 self.instances.stop(job, now)
             else:
                 self.instances.forget(job)
+            if isinstance(change, InstanceFound):
+                self.instances.failures.adopted(job, now)
         self.roll_call.applied(change, jobs, now)
