@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.switching import PromiseKind
-from wattlease.model.timing import LeaseTime, Ratings, Timing
+from wattlease.model.timing import NEVER, LeaseTime, Ratings, Timing
 
 BASELINE_S = 10.0
 MOST_GOVERNED = 4
@@ -68,6 +68,8 @@ class Limit:
     shed_w: float = 0.0
     """The part of its drop that was already owed at the time of that amendment."""
     mandatory: bool = False
+    known_s: float = NEVER
+    """For how long before its deadline the site has known that it must be this low by then."""
     adds_up: bool = False
     """It is a drop and no limit, so a reserve's firing comes on top of it."""
     firm: bool = True

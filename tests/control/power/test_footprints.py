@@ -11,7 +11,7 @@ from tests.lab.backends.simulated.sites import GPU
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 HALF_FULL = (JobGroup("work", 10, weight=10),)
 LIMIT_MW = 0.035
@@ -169,6 +169,29 @@ def test_a_drop_leaves_room_for_a_firing_that_may_still_be_held():
     assert book(live, "r", 0.04, for_s=5, deadline_s=2, hold_s=60).result == "accepted"
     assert 0.03 < live.take_offer("drop", 10, notice_s=20).request.drop_mw < alone_mw - 0.04
     assert live.event("limit", 10, notice_s=20, limit_mw=0.035).result == "accepted"
+
+
+def test_an_event_on_slow_caps_leaves_room_for_shedding_twice():
+    live = LiveSite(16, physics=PhysicsSettings(true_cap_settle_s=5))
+    take_offer(live, "r", 0.5, deadline_s=2)
+    event = live.take_offer("event", 10, hold_s=20)
+    live.wait(13)
+    assert_delivers(live, "r")
+    live.assert_kept(event)
+
+
+@pytest.mark.parametrize(("warning_s", "accepted"), [(2.5, False), (8, True)])
+def test_beside_a_reserve_an_amendment_needs_the_same_warning_as_an_event(warning_s, accepted):
+    live = LiveSite()
+    take_offer(live, "r", 0.5, deadline_s=2)
+    live.event("open", 10, 60, drop_mw=0.002)
+    live.event("booked", 10, 60, 100, drop_mw=0.015)
+    live.wait(12)
+    sooner = api.AmendEvent("booked", 1, start=live.world.calendar(warning_s - 10))
+    assert live.ask(sooner).accepted == accepted
+    deeper = api.AmendEvent("open", 1, drop_mw=0.015, within_s=warning_s)
+    assert live.ask(deeper).accepted == accepted
+    assert live.ask(api.AmendEvent("open", 1 + accepted, drop_mw=0.001, attempt="2")).accepted
 
 
 def test_a_glide_leaves_a_reserve_its_load():

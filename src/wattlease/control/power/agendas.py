@@ -11,6 +11,7 @@ from wattlease.control.copies.manager import CopyManager
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.depths import has_slow_cap
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.governor import Governor
 from wattlease.control.power.parking import Rates
@@ -105,8 +106,7 @@ def _on_trial(snapshot: SiteSnapshot) -> Mask:
     An agent goes by the rated time, so it reports every slower cap as failed for a while. Of the
     others, as many count as may well fail by chance: those that would raise a floor the most.
     """
-    inventory = snapshot.inventory
-    slow = inventory.untimed | (snapshot.ratings.cap_settle_s > inventory.site.ratings.cap_settle_s)
+    inventory, slow = snapshot.inventory, has_slow_cap(snapshot)
     unproved = snapshot.envelope.changes.proved_cap_w > snapshot.cap_w
     biting = snapshot.has_job & snapshot.run & (snapshot.cap_w < snapshot.draws.low_w)
     tried = biting & unproved & ~snapshot.verified

@@ -5,13 +5,15 @@ from functools import cached_property
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, excess
+from wattlease.control.arrays import Floats, Mask, excess
 from wattlease.control.bounds import cover
 from wattlease.control.bounds.allowances import chance_cover_w, swings_within_w
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.save_dips import SaveDips
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.slices import PERIOD_S
 
@@ -29,9 +31,17 @@ def least_warning_s(inventory: Inventory) -> float:
 
 
 def is_rushed(limit: Limit, inventory: Inventory) -> bool:
+    """A request that was a failover on its way is not, or no offer would outlast one."""
     falls_by = limit.due if limit.target_w < limit.baseline_w else limit.lowest_due
-    warning_s = limit.notice_s + falls_by - limit.start
+    known_s = limit.known_s + inventory.site.timing.failover_s * (limit.amended_s is None)
+    warning_s = min(limit.notice_s + limit.due - limit.start, known_s) + falls_by - limit.due
     return limit.lowest_w < limit.baseline_w and warning_s < least_warning_s(inventory)
+
+
+def has_slow_cap(snapshot: SiteSnapshot) -> Mask:
+    """By server: whether its cap may take longer than its agent waits for it."""
+    inventory = snapshot.inventory
+    return inventory.untimed | (snapshot.ratings.cap_settle_s > inventory.site.ratings.cap_settle_s)
 
 
 class Depths:
@@ -42,6 +52,7 @@ class Depths:
         self._inventory = inventory = floor_cache.snapshot.inventory
         self._lapse_s = inventory.site.timing.lease_s + inventory.ratings.cap_settle_s
         self._loads_w: dict[int, float] = {}
+        self._lates_w: dict[int, float] = {}
         self._spills_w: dict[int, tuple[Floats, Floats] | None] = {}
 
     def load_w(self, scope: int) -> float:
@@ -58,9 +69,10 @@ class Depths:
             return 0.0
         if (drop_w := self.load_w(limit.scope) - lowest_w) <= 0 and lowest_w >= limit.baseline_w:
             return lowest_w
-        quick = limit.due - limit.start < self._lapse_s
+        quick = min(limit.due - limit.start, limit.known_s) < self._lapse_s
         # The ripple's peaks must fit in the limit's slack, or the mean is held lower by the rest.
         under_w = self.lumps_w + max(self._part_ripple_w - TARGET_SLACK * lowest_w, 0.0)
+        under_w += self._late_caps_w(limit.scope)
         return lowest_w - OVERSHOOT * max(drop_w, 0.0) - self.unreturned_w * quick - under_w
 
     def taken_w(self, scope: int, level_w: float) -> float:
@@ -86,6 +98,18 @@ class Depths:
                 shed_w, lost_w = (np.cumsum(x[worst_first]) for x in (inside_w, outside_w))
                 self._spills_w[scope] = np.append(0.0, shed_w), np.append(0.0, lost_w)
         return self._spills_w[scope]
+
+    def _late_caps_w(self, scope: int) -> float:
+        """Slow caps are taken to have failed, so jobs are paused for them. Then they land too."""
+        if scope not in self._lates_w:
+            capped_w = excess(self.floor_cache.unheld_w - self._inventory.min_cap_w)
+            late_w = capped_w * has_slow_cap(self._snapshot)
+            self._lates_w[scope] = self._inventory.total(late_w, scope)
+        return self._lates_w[scope]
+
+    @cached_property
+    def saves(self) -> SaveDips:
+        return SaveDips(self._snapshot)
 
     @cached_property
     def unreturned_w(self) -> float:
