@@ -6,6 +6,7 @@ The leader lowers nothing for a commitment outside its footprint, unless the gat
 
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
@@ -68,7 +69,7 @@ class Footprints:
 
         All that come back at one time share the ramp, so each is given the whole site's time.
         """
-        return max(self._floor_cache.ramp_times_s[1] + BASELINE_S, RECOVERY_S)
+        return max(ceil(self._floor_cache.ramp_times_s[1]) + BASELINE_S, RECOVERY_S)
 
     @cached_property
     def unparking_s(self) -> float:
