@@ -96,6 +96,12 @@ def test_a_bad_setpoint_gets_its_error_and_leaves_the_limit(its):
     assert "19.9999 MW is not between 20 and" in its.lines.of("setpoint_refused")[0]["why"]
 
 
+def test_a_latch_that_is_to_operate_no_times_lifts_nothing(its):
+    assert its.wire.set(20_000) == Status.SUCCESS
+    latch_on = bytes([12, 1, 0x17, 1, 0, 3, 0]) + bytes(9)
+    assert its.wire.ask(DIRECT, latch_on)[-1] == Status.NOT_SUPPORTED and its.cluster.taken == [20]
+
+
 def test_what_the_cluster_has_not_confirmed_is_no_success(its):
     for code, status in [("forbidden", Status.NOT_AUTHORIZED), ("conflict", Status.BLOCKED)]:
         its.cluster.error = ApiError(code, "no")
@@ -127,6 +133,27 @@ def test_a_setpoint_that_was_held_up_on_an_older_connection_undoes_nothing(its):
     assert its.wire.set(30_000) == Status.SUCCESS
     assert Wire(its.port).set(25_000) == Status.SUCCESS
     assert its.wire.set(40_000) is None and its.cluster.taken == [30, 25]
+
+
+def test_nor_does_one_that_was_held_up_on_a_newer_connection(its):
+    assert its.wire.set(30_000) == Status.SUCCESS
+    main = Wire(its.port)
+    main.analog(LIMIT)
+    assert its.wire.set(25_000) == Status.SUCCESS
+    assert main.set(40_000) is None and its.cluster.taken == [30, 25]
+
+
+def test_a_setpoint_whose_master_has_hung_up_does_not_shut_out_its_next(its):
+    its.cluster.commits.clear()
+    its.wire.send(DIRECT, setpoint(30_000))
+    assert its.cluster.asked.wait(PATIENCE_S)
+    its.wire.send(DIRECT, setpoint(40_000))
+    its.wire.socket.shutdown(socket.SHUT_WR)
+    again = Wire(its.port)
+    again.analog(LIMIT)
+    its.cluster.commits.set()
+    until(lambda: its.cluster.taken == [30, 40])
+    assert again.set(25_000) == Status.SUCCESS
 
 
 def test_a_figure_that_is_old_estimated_or_absent_is_not_online(its):
