@@ -31,6 +31,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [back-to-back](back-to-back.md): parked jobs serve the windows that follow.
 - [programmes-and-orders](programmes-and-orders.md): selling a megawatt once, and what is promised of an order that cannot be refused.
 - [schedules](schedules.md): many events in one entry, judged a few at a time.
+- [footprints](footprints.md): when and how far each commitment holds the site down, and why no pair has a margin of its own.
 - [short-reserves](short-reserves.md): what a reserve owes when jobs end, and why at first none was quicker than 0.5 s.
 - [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first. **Superseded** by fixed-target.
 - [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free. Since fixed-target, only until its acceptance.

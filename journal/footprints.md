@@ -35,3 +35,16 @@ It is also not needed: a parked job comes back as a new instance, and passes the
 
 - A firing on frequency is over within an hour of the end of its period and hold. Nothing bounds it, and an endless footprint would forbid all parking after any such reserve.
 - Measurements of a job's stop hold it for a few seconds. They pass no gate for time limits, and come out of the 30 s that a job's end may slip.
+
+## A reserve that is called again as it returns
+
+This is still open, with an expected failure in `tests/known/test_reserve_called_as_it_returns.py`. A firing owes its drop from the mean of the last 10 s.
+Call it again just after each release, and each baseline is the last target, so any site reaches its floor after a few calls. No room that admission keeps can prevent that.
+
+| option | against it |
+| --- | --- |
+| Sell half as much | It serves two such calls, and not three |
+| Count the second firing from the first one's baseline | The grid's own meter would not show that drop, and the verdict would say `kept` |
+| Refuse calls until the load is back | The grid would get nothing where it now gets all that there is |
+
+So the firing gives what it can and reads `short`. A real contract states a time to recover, and a reserve's terms have no place for one yet.

@@ -45,9 +45,7 @@ def test_a_save_just_before_a_booked_drop_does_not_move_its_target(every_s, noti
 
 
 @pytest.mark.parametrize(("share", "ended", "periods"), [(0.3, 0, 1), (1.0, 0, 1), (1.0, 2, 2)])
-def test_a_routine_save_waits_a_period_only_if_a_reserve_cannot_spare_it(
-    share, ended, periods
-):
+def test_a_routine_save_waits_a_period_only_if_a_reserve_cannot_spare_it(share, ended, periods):
     every_s, others = 30, JobGroup("work", 10, checkpoint_every_s=1e6)
     saving = JobGroup("work", 1, nodes=2, checkpoint_every_s=every_s, checkpoint_gb=1)
     live = LiveSite(12, jobs=(saving, others))

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from tests.control.events.test_reserves import book, kill_controllers, take_offer
 from tests.control.live import DAY_S, LiveSite
-from tests.lab.backends.simulated.sites import GPU
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 HALF_FULL = (JobGroup("work", 10, weight=10),)
+SWINGING = replace(WORK, swing=0.2, swing_period_s=6)
 LIMIT_MW = 0.035
 """Twenty servers reach this with their jobs frozen, but not with ten that can only be capped."""
 
@@ -192,6 +193,33 @@ def test_beside_a_reserve_an_amendment_needs_the_same_warning_as_an_event(warnin
     deeper = api.AmendEvent("open", 1, drop_mw=0.015, within_s=warning_s)
     assert live.ask(deeper).accepted == accepted
     assert live.ask(api.AmendEvent("open", 1 + accepted, drop_mw=0.001, attempt="2")).accepted
+
+
+def test_no_job_starts_on_a_time_limit_that_smoothing_could_stop():
+    layout = {"smooth": True, "ramp_mw_per_s": 0.012}
+    live = LiveSite(16, jobs=(), workloads=(SWINGING,), layout=layout)
+    booked = live.event("booked", 10, 10, 200, limit_mw=0.04)
+    submit_timed_jobs(live, 50, 16)
+    live.assert_kept(booked)
+
+
+def test_no_smoothing_is_applied_that_would_take_a_reserves_load():
+    jobs = (JobGroup("work", 1, nodes=16, pausable=False, checkpoint_every_s=1e6),)
+    layout = {"ramp_mw_per_s": 0.012}
+    live = LiveSite(16, changeable=True, jobs=jobs, workloads=(SWINGING,), layout=layout)
+    take_offer(live, "r", deadline_s=10)
+    live.apply(smooth=True)
+    live.wait(40)
+    assert_delivers(live, "r")
+
+
+def test_a_reserve_that_is_booked_while_servers_are_off_counts_them_as_on():
+    live = LiveSite(jobs=(JobGroup("work", 20, checkpoint_gb=1, pause="step", pause_s=3),))
+    wait_until(live, live.event("event", 10, 10, 60, limit_mw=0.013).due, -4)
+    assert live.status().jobs["parked"] > 10
+    take_offer(live, "r", from_s=170, deadline_s=2)
+    live.wait(175)
+    assert_delivers(live, "r")
 
 
 def test_a_glide_leaves_a_reserve_its_load():

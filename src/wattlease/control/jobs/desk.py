@@ -49,7 +49,7 @@ class JobDesk:
         self.time_limits = TimeKeeper(allocations, decisions, clock, now)
         self.placement = Placement(*site, *promises, decisions, rng, now)
         self.scheduler = OtherScheduler(inventory, history, *promises, ramp, clock, ledger, now)
-        self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions, now)
+        self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions)
         found_off = self.instances.switched_off
         self.sleep = SleepManager(*site, grants, agendas, ramp, decisions, outbox, found_off)
         shown = self.instances, self.checkpoints, seen, self.placement.held_by, probed

@@ -1,7 +1,7 @@
 """Getting jobs off servers: first as promised, then to save throughput, then for drains."""
 
 from collections.abc import Collection, Iterable
-from dataclasses import InitVar, dataclass
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -54,18 +54,13 @@ class Evacuation:
     agendas: AgendaSource
     copy_manager: CopyManager
     decisions: Decisions
-    now: InitVar[LeaseTime]
 
-    def __post_init__(self, now: LeaseTime) -> None:
+    def __post_init__(self) -> None:
         count = self.allocations.inventory.count
         self.promised = PromisedParking(self.commitments, self.agendas.governor, count)
         self._leaving_since = np.full(count, NEVER)
         self._ticked_at = LONG_AGO
         self._memory = self.commitments.memory
-        if not self._memory.is_logged:
-            deep = (x for x in self.commitments.near if x.target_w < x.baseline_w)
-            for limit in _tightest(deep, now):
-                self._adopt_savings(limit)
         self.sleepy: Mask = self._kept_asleep()
         """The servers to switch off whenever they are empty."""
 
@@ -185,14 +180,6 @@ class Evacuation:
             if job.number not in parked:
                 asleep[[index_of[x] for x in job.servers if x in index_of]] = False
         return asleep
-
-    def _adopt_savings(self, limit: Limit) -> None:
-        """The last release logs none, and to undo what its leader has made would take a boot."""
-        allocations, inside = self.allocations, self.allocations.inventory.within(limit.scope)
-        if (allocations.asleep & ~allocations.waking & inside).any():
-            parked = [x.number for x in allocations.interrupted.values() if x.state == "parked"]
-            kinds = _kinds(inside, allocations.inventory)
-            self.commitments.act_for(limit.id, Preparations(parked, kinds))
 
 
 def _kinds(servers: Mask, inventory: Inventory) -> list[tuple[str, str]]:

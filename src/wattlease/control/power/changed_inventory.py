@@ -19,6 +19,7 @@ from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.observer import Observer
+from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model.site import Site
@@ -65,10 +66,17 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
             getattr(new, name)[kept] = getattr(old, name)[was_at[kept]]
     grants = Grants(inventory, changed, lambda *_: None, lambda: now, lambda: True, now)
     observer = Observer(allocations, changed, grants, clock)
-    snapshot = observer.observe(
-        now, Measurements(inventory, seen.overhead_w, seen.meter_fault, seen.stray_step_w)
-    )
+    measured = inventory, seen.overhead_w, seen.meter_fault, seen.stray_step_w
+    snapshot = observer.observe(now, Measurements(*measured, _smoothed(seen, inventory.site)))
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))
+
+
+def _smoothed(seen: SiteSnapshot, site: Site) -> SmoothedServers:
+    """A successor that smooths too soon has the same caps, since the log has what they rest on."""
+    if not site.smooth or not len(seen.smoothed.servers):
+        return NONE_SMOOTHED
+    servers = _rows_in(site, seen.inventory.site)[seen.smoothed.servers]
+    return SmoothedServers._make(x[servers >= 0] for x in seen.smoothed._replace(servers=servers))
 
 
 def _rows_in(old: Site, site: Site) -> Ints:

@@ -11,11 +11,13 @@ from wattlease.control.bounds.allowances import chance_cover_w, swings_within_w
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.save_dips import SaveDips
+from wattlease.control.power.smoothable import smoothable_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.slices import PERIOD_S
+from wattlease.model.timing import LeaseTime
 
 OVERSHOOT = 0.01
 """An event is held this share of its drop under its target, which a reserve then lacks."""
@@ -107,8 +109,16 @@ class Depths:
             self._lates_w[scope] = self._inventory.total(late_w, scope)
         return self._lates_w[scope]
 
+    def own_dips_w(self, until: LeaseTime) -> float:
+        """What the leader may have to take by then for no commitment: to save and smooth jobs."""
+        return self._saves.room_w(until) + self._smoothable_w
+
     @cached_property
-    def saves(self) -> SaveDips:
+    def _smoothable_w(self) -> float:
+        return smoothable_w(self._snapshot)
+
+    @cached_property
+    def _saves(self) -> SaveDips:
         return SaveDips(self._snapshot)
 
     @cached_property

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 
 
 class Spans(NamedTuple):
@@ -61,7 +61,18 @@ class ReserveTimes(NamedTuple):
 class ReserveSpans:
     def __init__(self, standing: Spans, firing: Spans, lowering: Spans) -> None:
         self._spans = standing, firing, lowering
-        self.at_ends = self.at(np.unique(np.concatenate([x.edges[:, 1] for x in self._spans])))
+        self._ends = np.unique(np.concatenate([x.edges[:, 1] for x in self._spans]))
+        # No two sets of these marks have the same sum, so a sum names a mix of reserves.
+        marks = np.sin(np.arange(1, 1 + 3 * standing.owners)).reshape(3, -1)
+        mixes = np.sum([x.at(self._ends).sums(marks[n]) for n, x in enumerate(self._spans)], axis=0)
+        self._last_of_each_mix = self._ends[::-1][np.unique(mixes[::-1], return_index=True)[1]]
 
-    def at(self, times: Floats) -> ReserveTimes:
+    def worst_times(self, changes: Floats) -> ReserveTimes:
+        """The times at which a reserve can be worst off, if all else changes only at `changes`.
+
+        Those are the ends of all spans. But after the last change, one time does for each mix.
+        """
+        changes = changes[changes < self._ends[-1]]
+        early = self._ends[: self._ends.searchsorted(changes.max(initial=LONG_AGO))]
+        times = np.unique(np.concatenate([early, changes, self._last_of_each_mix]))
         return ReserveTimes(times, *(each.at(times) for each in self._spans))
