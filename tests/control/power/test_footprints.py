@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from tests.control.events.test_reserves import book, kill_controllers, take_offer
 from tests.control.live import DAY_S, LiveSite
-from tests.lab.backends.simulated.sites import GPU
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
-from wattlease_lab.scenario.schema import JobGroup
+from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 HALF_FULL = (JobGroup("work", 10, weight=10),)
+SWINGING = replace(WORK, swing=0.2, swing_period_s=6)
 LIMIT_MW = 0.035
 """Twenty servers reach this with their jobs frozen, but not with ten that can only be capped."""
 
@@ -169,6 +170,56 @@ def test_a_drop_leaves_room_for_a_firing_that_may_still_be_held():
     assert book(live, "r", 0.04, for_s=5, deadline_s=2, hold_s=60).result == "accepted"
     assert 0.03 < live.take_offer("drop", 10, notice_s=20).request.drop_mw < alone_mw - 0.04
     assert live.event("limit", 10, notice_s=20, limit_mw=0.035).result == "accepted"
+
+
+def test_an_event_on_slow_caps_leaves_room_for_shedding_twice():
+    live = LiveSite(16, physics=PhysicsSettings(true_cap_settle_s=5))
+    take_offer(live, "r", 0.5, deadline_s=2)
+    event = live.take_offer("event", 10, hold_s=20)
+    live.wait(13)
+    assert_delivers(live, "r")
+    live.assert_kept(event)
+
+
+@pytest.mark.parametrize(("warning_s", "accepted"), [(2.5, False), (8, True)])
+def test_beside_a_reserve_an_amendment_needs_the_same_warning_as_an_event(warning_s, accepted):
+    live = LiveSite()
+    take_offer(live, "r", 0.5, deadline_s=2)
+    live.event("open", 10, 60, drop_mw=0.002)
+    live.event("booked", 10, 60, 100, drop_mw=0.015)
+    live.wait(12)
+    sooner = api.AmendEvent("booked", 1, start=live.world.calendar(warning_s - 10))
+    assert live.ask(sooner).accepted == accepted
+    deeper = api.AmendEvent("open", 1, drop_mw=0.015, within_s=warning_s)
+    assert live.ask(deeper).accepted == accepted
+    assert live.ask(api.AmendEvent("open", 1 + accepted, drop_mw=0.001, attempt="2")).accepted
+
+
+def test_no_job_starts_on_a_time_limit_that_smoothing_could_stop():
+    layout = {"smooth": True, "ramp_mw_per_s": 0.012}
+    live = LiveSite(16, jobs=(), workloads=(SWINGING,), layout=layout)
+    booked = live.event("booked", 10, 10, 200, limit_mw=0.04)
+    submit_timed_jobs(live, 50, 16)
+    live.assert_kept(booked)
+
+
+def test_no_smoothing_is_applied_that_would_take_a_reserves_load():
+    jobs = (JobGroup("work", 1, nodes=16, pausable=False, checkpoint_every_s=1e6),)
+    layout = {"ramp_mw_per_s": 0.012}
+    live = LiveSite(16, changeable=True, jobs=jobs, workloads=(SWINGING,), layout=layout)
+    take_offer(live, "r", deadline_s=10)
+    live.apply(smooth=True)
+    live.wait(40)
+    assert_delivers(live, "r")
+
+
+def test_a_reserve_that_is_booked_while_servers_are_off_counts_them_as_on():
+    live = LiveSite(jobs=(JobGroup("work", 20, checkpoint_gb=1, pause="step", pause_s=3),))
+    wait_until(live, live.event("event", 10, 10, 60, limit_mw=0.013).due, -4)
+    assert live.status().jobs["parked"] > 10
+    take_offer(live, "r", from_s=170, deadline_s=2)
+    live.wait(175)
+    assert_delivers(live, "r")
 
 
 def test_a_glide_leaves_a_reserve_its_load():
