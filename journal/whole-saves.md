@@ -13,6 +13,12 @@ missing, and was taken to mean "no": no record of an attempt, no orders, no verd
 
 These were weighed by reading, and only the first was built. The agent keeps its own comparison, through the same function. It spares an upload, and is the only one while format 5 is in use.
 
+## Faults at drawn points of a save
+
+`tests/runner/test_faults_in_saves.py` kills a worker, a keeper or an agent, or empties or hangs a state folder, at a drawn point of a real gang's save. On 0.5.0, 12 of 20 seeds fail:
+nine with a torn checkpoint, and three with a worker behind the acknowledged one. With only the fixes of this entry, one of six seeds finished twice after its keeper was killed.
+With the fixes to signals and to a job's end as well, all 20 pass.
+
 ## More meetings, beside older ranks
 
 A gang's meeting is a numbered series of all-reduces. A rank that makes one more than its peers pairs every later question with the wrong answer. During an upgrade a gang can have
