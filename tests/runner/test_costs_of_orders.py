@@ -64,7 +64,7 @@ def test_an_order_that_brings_nothing_new_is_reported_as_a_loss(yard):
 @pytest.mark.parametrize("servers", [1, 2])
 @pytest.mark.parametrize("saves", [False, True], ids=["only dumps", "saves when told"])
 def test_a_pass_among_quick_dumps_is_tested_again_when_they_cease(yard, hasten, saves, servers):
-    hasten(MATURE)
+    hasten(f"{MATURE}; from wattlease.runner import rehearsal; rehearsal.LONGEST_LAPSE_S = 0")
     body = DUMPS_UNTIL_CALM + "dump()" * saves
     spec = job(yard, body, check=STEP, servers=servers, independent=True)
     gang = yard.launch_gang(spec)
@@ -80,6 +80,20 @@ def test_a_pass_among_quick_dumps_is_tested_again_when_they_cease(yard, hasten, 
     assert snapshot(runner, 3) and scan(runner).rehearsal == ("passed" if saves else "failed")
 
 
+@pytest.mark.full
+@pytest.mark.parametrize("ending", ["save('again')", ""], ids=["writes again", "writes nothing"])
+def test_one_pause_in_a_programs_steps_does_not_fail_it(yard, hasten, ending):
+    hasten(MATURE)
+    runner = tell(yard, job(yard, DUMPS_UNTIL_CALM + ending, files=("state", "again"), check=STEP))
+    starts(runner, 2)
+    runner.save(2, hold=False)
+    starts(runner, 3)
+    (yard.work() / "calm").touch()
+    eventually(lambda: scan(runner).unmovable, 60)
+    runner.save(3, hold=False)
+    assert snapshot(runner, 3) and scan(runner).rehearsal == "passed"
+
+
 class TestAGangInStep:
     FINISHES = "listen(); save(); wait(); sys.exit({}) if rank else save('done')"
 
@@ -91,7 +105,15 @@ class TestAGangInStep:
         gang = tell(yard, job(yard, self.FINISHES.format(3), files=("*",), servers=2))
         assert exit_code(gang[1], 20) == 3 and gang[0].snapshot(1) is None
 
-    def test_it_is_not_told_once_a_rank_has_finished(self, yard):
+    @pytest.mark.parametrize("unfinished", [0, 1])
+    def test_it_goes_back_if_a_rank_that_exits_with_0_may_have_work_left(self, yard, unfinished):
+        body = (
+            f"listen(); rank or save(); wait(); save('state' if rank == {unfinished} else 'done')"
+        )
+        gang = tell(yard, job(yard, body, files=("*",), servers=2))
+        assert exit_code(gang[unfinished], 20) == 125 and gang[unfinished].snapshot(1) is None
+
+    def test_it_is_not_told_once_rank_0_has_finished(self, yard):
         body = "listen(); wait() if rank else (save('done'), print('ready', os.getpid()))"
         gang = yard.launch_gang(job(yard, f"save(); {body}", files=("*",), servers=2))
         assert all(starts(runner, 1) for runner in gang)

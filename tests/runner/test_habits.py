@@ -444,7 +444,7 @@ class TestAGangWithARankThatWritesNothing:
 
     def test_a_rank_that_has_finished_is_not_run_again(self, yard):
         body = "listen(); wait(); time.sleep(rank); save('state' if told and not rank else 'done')"
-        spec = job(yard, body, files=ALL, servers=2, independent=True)
+        spec = job(yard, body, files=ALL, servers=2)
         gang = tell(yard, spec)
         assert all(snapshot(runner, 1) for runner in gang) and starts(gang[0], 2)
         moved = yard.move(gang, spec, 2)

@@ -1,5 +1,6 @@
 """A signal is sent only while the process that would get it has a handler."""
 
+import re
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from tests.runner.harness import eventually, exit_code, refusal, scan
 from tests.runner.test_habits import MAPS_THE_CODE, MATURE, job, kept, starts, tell
 from tests.runner.test_owners_check import STEP
+from wattlease.runner import procfs
 
 MPIRUN = pytest.param(
     "exec mpirun --bind-to none -np 1 PROGRAM",
@@ -95,3 +97,34 @@ def test_a_helper_that_once_had_a_handler_is_not_waited_for_even_after_a_move(ya
     assert starts(moved, 1)
     moved.save(3, hold=False)
     assert kept(moved, number=3) and scan(moved).rehearsal == "passed"
+
+
+@pytest.mark.parametrize(
+    "wrapper",
+    [
+        "[ -e state ] && PROGRAM pack & trap 'kill -USR1 $!' USR1; PROGRAM & wait; wait",
+        "[ -e state ] && PROGRAM pack; trap 'touch stop' USR1; rm stop; PROGRAM deaf & wait; wait",
+    ],
+    ids=["beside the program", "before it"],
+)
+def test_nor_is_one_that_first_comes_with_a_resume(yard, wrapper):
+    body = "'pack' in sys.argv and Path('/proc/self/comm').write_text('gzip')\n"
+    body += "'deaf' in sys.argv or listen()\nif 'pack' in sys.argv: sum(range(10**7))"
+    body += "; time.sleep(2); print('packed', os.getpid(), flush=True); sys.exit()"
+    body += "\nwait(); Path('state').write_text(str(time.time_ns() // 1000))"
+    runner = tell(yard, job(yard, body, wrapper, check=STEP))
+    [pid] = eventually(lambda: re.findall(r"packed (\d+)", runner.log(1)))
+    assert starts(runner, 2) and eventually(lambda: not procfs.look(int(pid)))
+    runner.save(2, hold=True)
+    assert kept(runner, number=2)
+
+
+def test_a_program_behind_a_launcher_and_a_plain_script_is_told(yard):
+    body = "signal.signal(15, lambda *_: told.append(1)); wait(); save()"
+    spec = job(yard, body, "exec timeout 1h sh -c 'PROGRAM; echo ended'", signal="TERM")
+    assert kept(tell(yard, spec)) == "saved"
+
+
+def test_a_signal_of_job_control_is_not_lost_to_the_look_for_its_handler(yard):
+    body = "signal.signal(signal.SIGTSTP, lambda *_: told.append(1)); wait(); save()"
+    assert kept(tell(yard, job(yard, body, signal="TSTP"))) == "saved"

@@ -183,8 +183,7 @@ def test_only_independent_ranks_may_be_at_different_numbers(yard, independent):
 
 def test_a_gang_with_a_finished_rank_saves_if_the_check_calls_that_rank_done(yard):
     body = "listen(); rank and (save('done'), print('ready', os.getpid()), sys.exit())"
-    spec = job(yard, f"{body}; wait(); save()", files=("*",), servers=2, independent=True)
-    gang = yard.launch_gang(spec)
+    gang = yard.launch_gang(job(yard, f"{body}; wait(); save()", files=("*",), servers=2))
     assert all(starts(runner, 1) for runner in gang)
     eventually(lambda: not Path("/proc", gang[1].log(1).split()[1]).exists())
     gang[0].save(1, hold=False)

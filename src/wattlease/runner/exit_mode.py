@@ -71,8 +71,9 @@ class ExitMode:
         """Those that had handlers, if the last order came too soon to show anything."""
         notes = Notes.take_from(HERE)
         self._verdict = Verdict(self._member, start.rehearsal, notes.lapse_s)
-        self._handlers = HandlerWatch(self._signal, self._clock, start.rehearsal == "passed")
-        self._handlers.needless.update(notes.needless)
+        self._handlers = HandlerWatch(
+            self._signal, self._clock, start.rehearsal == "passed", notes.savers
+        )
         self._has_listened = False
         """This run of the program has been seen with its handler, once it was past its start."""
         self._tie = why_tied(HERE)
@@ -335,6 +336,7 @@ class ExitMode:
         member, rule = self._member, self._rule
         starting = member.on_any_rank(self._is_starting())
         lapsed = self._confers and member.on_any_rank(self._has_lapsed())
+        files_before = self._dumps.stamps() if lapsed else None
         if (telling := self._tell(number)) is None:
             return 0
         told_at_s = self._program.age_s
@@ -345,8 +347,8 @@ class ExitMode:
         if lost := self._lost_folder():
             return lost
         reading = self._read_what_is_left()
-        if self._ends_in_step(reading.progress):
-            return self._end_together(reading)
+        if (code := self._end_together(telling, reading)) is not None:
+            return code
         own_code = 0 if telling.cut_short else self._program.poll() or 0
         doubt = self._copier.stateless.doubt_of_exit(reading, own_code)
         if cause := objection(reading, self._floor, rule.independent, member) or doubt:
@@ -358,6 +360,9 @@ class ExitMode:
         if telling.brought_progress(reading):
             self._note_progress(telling, self._dumps.rhythm.lapse_s(told_at_s, stop_s), lapsed)
         else:
+            # One that is evaluating, or has just loaded, obeys by writing the same number again.
+            if lapsed and member.on_any_rank(self._dumps.stamps() != files_before):
+                self._verdict.lapse_s, lapsed = 0.0, False
             self._note_nothing_new(telling, reading, starting, lapsed)
         has_state = member.on_any_rank(reading.is_number)
         self._hand_over(reading)
@@ -382,7 +387,7 @@ class ExitMode:
         )
         member.status = replace(member.status, went_back="")
         self._copier.prepare_for_order()
-        ending = self._ends_in_step(telling.before)
+        ending = self._is_ending(telling.before)
         if ending or (telling.running and telling.before == DONE):
             cause = "its check prints done, so it is left to end" * (telling.before == DONE)
         elif not telling.found.ran:
@@ -397,16 +402,26 @@ class ExitMode:
         member.fail(number, cause)
         return None
 
-    def _ends_in_step(self, progress: float) -> bool:
-        """Whether a rank of a gang in step has finished. No other can go on without it."""
+    def _is_ending(self, progress: float) -> bool:
+        """Whether rank 0 of a gang in step has finished. No other rank can go on without it."""
         in_step = self._member.confers and not self._rule.independent
-        return in_step and self._member.on_any_rank(progress == DONE)
+        return in_step and self._member.on_any_rank(progress == DONE and self._start.rank == 0)
 
-    def _end_together(self, reading: CheckResult) -> int:
-        """As if it had not been told: all its ranks are done, or else all go back."""
-        if reading.progress != DONE and (code := self._program.poll()):
+    def _end_together(self, telling: Telling, reading: CheckResult) -> int | None:
+        """For a gang in step of which a part has finished as it was told. None if it is resumed.
+
+        A rank whose number has grown has obeyed, and may have work left. Rank 0 may do that alone.
+        """
+        member, unfinished = self._member, reading.progress != DONE
+        if self._rule.independent or not member.confers:
+            return None
+        obeyed = member.on_any_rank(reading.is_number and reading.progress > telling.before)
+        code, ending = self._program.poll(), self._is_ending(reading.progress)
+        if not ending and (obeyed or not member.on_any_rank(telling.running and not unfinished)):
+            return None
+        if unfinished and (code or obeyed or not ending):
             say(f"another rank is done, but this one exited with {code}, and its check {reading}")
-            return code
+            return code or CHECK_FAILED
         self._launch(())
         return 0
 
@@ -463,7 +478,7 @@ class ExitMode:
         self._stay_if_tied()
         if wish.hold and not self._tells:
             raise SaveRefusedError(self._tie)
-        Notes(verdict.lapse_s, tuple(sorted(self._handlers.needless))).leave_in(folder)
+        Notes(verdict.lapse_s, self._handlers.savers_to_note).leave_in(folder)
         verdict.after_copy(fit=True)
         self._floor = reading.progress
 

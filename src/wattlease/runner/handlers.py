@@ -23,9 +23,10 @@ LOOK_S = 0.5
 LOOK_REST = 100
 """After a look, wait this many times as long as it took, since a job may have many threads."""
 TRIAL_WAIT = 10
-"""A helper, such as one that unpacks the input, may have had a handler that the job does not need.
-So a job that has never saved is tried once that has been gone for this many times as long as it
-was there."""
+"""A process that has ended may have been a mere helper, such as one that unpacks the input. So the
+job is told all the same, once that has been gone for this many times as long as it was there."""
+JOB_CONTROL = signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU, signal.SIGCONT
+"""To continue a stopped process would discard one of these, or send it twice."""
 
 
 @dataclass
@@ -40,11 +41,21 @@ class Listener:
 
 
 class HandlerWatch:
-    def __init__(self, number: signal.Signals | None, clock: AwakeClock, proven: bool) -> None:
+    def __init__(
+        self,
+        number: signal.Signals | None,
+        clock: AwakeClock,
+        proven: bool,
+        savers: dict[str, float] | None,
+    ) -> None:
         """It is `proven` that the job saves when told. With no signal, nothing is in the way."""
         self._number, self._clock, self._proven = number, clock, proven
-        self.needless: set[str] = set()
-        """The names of the programs without whose handlers an order has brought progress."""
+        self._savers = savers
+        """By name: the programs that had handlers when orders brought progress, and for how long
+        in all. It is empty if the wrapper needs none, and None until there has been such an order.
+        """
+        self._wrapped = False
+        self._listening: list[Listener] = []
         self._seen: dict[tuple[int, int], Listener] = {}
         self._worker: Listener | None = None
         """The listener that has used the most CPU time. It is most likely the one that saves."""
@@ -70,26 +81,34 @@ class HandlerWatch:
             return ""
         processes = procfs.own_descendants()
         # A launcher never drops its handler, and would print a line when it is continued.
-        with stop_signals.stopped([each for each in processes if not _is_launcher(each)]):
+        others = [each for each in processes if not _is_launcher(each)]
+        with stop_signals.stopped([] if self._number in JOB_CONTROL else others):
             if not (why := self._judge(program.pid, processes, self._number, starting=False)):
                 os.kill(program.pid, self._number)
         return why
 
     def note_progress(self) -> None:
-        """The last signal made the job save."""
+        """The last signal made the job save. Those that did not hear every such one are helpers."""
+        earlier = self._savers or {}
+        heard = {each.process.name: each.last_s - each.first_s for each in self._listening}
+        names = heard.keys() & earlier.keys() or heard.keys()
+        self._savers = {name: heard[name] + earlier.get(name, 0.0) for name in names}
         self._proven = True
-        self.needless |= {each.process.name for each in self._missed}
+
+    @property
+    def savers_to_note(self) -> dict[str, float] | None:
+        """For the next instance, which can do without them if the program is its first process."""
+        return self._savers if self._wrapped else None
 
     def _judge(
         self, first: int, processes: list[Process], number: signal.Signals, starting: bool
     ) -> str:
         self._follow(processes, number)
-        name, now_s = number.name.removeprefix("SIG"), self._clock.now_s
+        name = number.name.removeprefix("SIG")
         if (process := procfs.look(first)) and not _hears(process, processes, number, starting):
             return f"the program has no handler for {name}"
-        for each in self._missed:
-            if self._proven or now_s - each.last_s < TRIAL_WAIT * (each.last_s - each.first_s):
-                return f"{each.process.name} no longer has a handler for {name}"
+        if self._missed:
+            return f"{self._missed[0].process.name} no longer has a handler for {name}"
         return ""
 
     def _follow(self, processes: list[Process], number: signal.Signals) -> None:
@@ -105,22 +124,30 @@ class HandlerWatch:
                 listening.append(seen[key])
             elif key in self._seen:
                 seen[key] = self._seen[key]
-        self._seen = seen
-        missed = [x for x in seen.values() if x.direct and x not in listening]
-        missed = [x for x in missed if not ignores(x.process.pid, number)]
-        if (worker := self._worker) and self._lacks(worker, listening):
-            missed.append(worker)
+        self._seen, self._listening, self._wrapped = seen, listening, bool(relays)
+        dropped = (x for x in seen.values() if x.direct and not ignores(x.process.pid, number))
+        self._missed = [each for each in dropped if self._is_missed(each)]
+        if self._worker and self._is_missed(self._worker):
+            self._missed.append(self._worker)
         else:
             self._worker = max(reversed(listening), key=_cpu_ticks, default=None)
-        self._missed = [each for each in missed if each.process.name not in self.needless]
 
-    def _lacks(self, worker: Listener, listening: list[Listener]) -> bool:
-        """Whether it has dropped its handler, or has ended and no next stage has set one."""
-        if worker.process.name in self.needless:
+    def _is_missed(self, listener: Listener) -> bool:
+        """Whether it has dropped its handler or has ended, and the job may not save without it."""
+        process, savers = listener.process, self._savers
+        alive = self._seen.get((process.pid, process.started))
+        if alive in self._listening:
             return False
-        if alive := self._seen.get((worker.process.pid, worker.process.started)):
-            return alive not in listening
-        return worker.direct and all(each.first_s <= worker.last_s for each in listening)
+        heard = any(each.process.name in (savers or ()) for each in self._listening)
+        if savers is not None and process.name not in savers and (heard or not savers):
+            return False
+        succeeded = any(each.first_s > listener.last_s for each in self._listening)
+        if not alive and (succeeded or not listener.direct):
+            return False
+        there_s = listener.last_s - listener.first_s
+        there_s += 0.0 if heard or not savers else savers.get(process.name, 0.0)
+        recent = self._clock.now_s - listener.last_s < TRIAL_WAIT * there_s
+        return recent or bool(alive and self._proven)
 
 
 def _cpu_ticks(listener: Listener) -> int:
@@ -135,6 +162,11 @@ def _hears(process: Process, table: list[Process], number: signal.Signals, start
     """While a launcher is `starting`, a child of its that has no handler may yet set one."""
     if not expects(process.pid, number) or not _is_launcher(process):
         return expects(process.pid, number)
-    children = (x for x in table if x.parent == process.pid and not ignores(x.pid, number))
-    heard = [_hears(child, table, number, starting) for child in children]
+    heard = []
+    for child in (each for each in table if each.parent == process.pid):
+        if is_shell(child.pid):  # A launcher signals its child's whole process group.
+            group = child, *procfs.descendants([child.pid], table)
+            heard.append(any(expects(each.pid, number) for each in group))
+        elif not ignores(child.pid, number):
+            heard.append(_hears(child, table, number, starting))
     return any(heard) and (all(heard) or not starting)

@@ -89,15 +89,17 @@ class DumpWatch:
         """At the last look: the time since its last dump, or since it was started."""
         return self._looked_s - self._began_s - max(self.rhythm.dumps_s, default=0.0)
 
+    def stamps(self) -> object:
+        try:
+            return self._files.stamps()
+        except OSError:  # No error of ours may cost the program its life.
+            return self._stamps
+
     def look(self, lapse_s: float) -> None:
         """With a `lapse_s`, it looks only often enough to see a pause of that length."""
         if (now_s := self._clock.now_s) < self._next_look_s:
             return
-        try:
-            stamps: object = self._files.stamps()
-        except OSError:  # No error of ours may cost the program its life.
-            stamps = self._stamps
-        if stamps != self._stamps:
+        if (stamps := self.stamps()) != self._stamps:
             self._stamps, reading = stamps, self._read()
             if reading.is_number and reading.progress > self._progress:
                 self._progress = reading.progress

@@ -12,13 +12,15 @@ from msgspec import Struct
 
 from wattlease.job.attendance import GangMember
 from wattlease.job.mailbox import say
-from wattlease.model.jobs import Rehearsal
+from wattlease.model.jobs import REHEARSAL_S, Rehearsal
 
 PROVING_ORDERS = 2
 """So many orders must bring new progress, since one may meet a program's very first dump."""
 LEVEL_ORDERS = 4
 """A program may have just saved by itself when it is told. So one that has passed its rehearsal is
 given up only after this many orders in a row with nothing new, and one more for each good one."""
+LONGEST_LAPSE_S = REHEARSAL_S
+"""A shorter pause in a program's dumps may be one in its steps, so it is given a second trial."""
 NOTES_FILE = ".wattlease-rehearsal"
 
 
@@ -27,8 +29,8 @@ class Notes(Struct, frozen=True):
 
     lapse_s: float = 0.0
     """As `Verdict.lapse_s`."""
-    needless: tuple[str, ...] = ()
-    """As `HandlerWatch.needless`."""
+    savers: dict[str, float] | None = None
+    """As `HandlerWatch.savers_to_note`."""
 
     def leave_in(self, folder: Path) -> None:
         if self != Notes():
@@ -71,7 +73,9 @@ class Verdict:
             self.lapse_s = max(self.lapse_s, lapse_s)
 
     def after_nothing_new(self, starting: bool, lapsed: bool) -> None:
-        if lapsed or (self.outcome == "due" and not starting):
+        if lapsed and self.lapse_s < LONGEST_LAPSE_S:
+            self.lapse_s = LONGEST_LAPSE_S
+        elif lapsed or (self.outcome == "due" and not starting):
             self.give_up()
         elif self.outcome != "due" and not starting:
             self._level += 1
