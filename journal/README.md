@@ -15,6 +15,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).
 - [owners-check](owners-check.md): only the owner's check says that a program has saved or is done; one path for a working folder.
 - [rehearsal-between-dumps](rehearsal-between-dumps.md): a program's own dump must not pass for a save, and the one loss that no program could avoid.
+- [who-hears-the-signal](who-hears-the-signal.md): finding the process whose handler matters, and a second trial for a program that passed among its own dumps.
 - [previous-checkpoint](previous-checkpoint.md): the second generation, and its room.
 - [papers](papers.md): after a restore, the world outranks the log.
 - [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.
