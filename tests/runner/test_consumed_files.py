@@ -57,7 +57,8 @@ def test_a_program_that_stops_with_its_file_gone_goes_back_to_its_checkpoint(yar
 
 def test_a_program_that_is_killed_as_it_loads_its_unpacked_file_gives_no_checkpoint(yard, hasten):
     hasten("exit_mode.STARTING_S = 0")
-    body = "if os.path.exists('input'): print('loading', flush=True); time.sleep(999)"
+    body = "if os.path.exists('input'): signal.signal(10, lambda *_: os.kill(os.getpid(), 9))"
+    body += "; print('loading', flush=True); time.sleep(999)"
     wrapper = (
         "trap 'kill -USR1 $p' USR1; cp state input && rm state; PROGRAM & p=$!; wait $p; wait $p"
     )
