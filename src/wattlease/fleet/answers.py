@@ -36,7 +36,7 @@ class _Undecided:
 
     event: EventRecord
     talks: ShareTalks | None
-    """None if the holds that are logged already keep these terms."""
+    """None if it is refused at once, or if the holds that are logged already keep these terms."""
     attempt: str = ""
     replies: list[Reply] = field(default_factory=list)
 
@@ -81,7 +81,11 @@ class FleetAnswers:
             raise ProblemError("unavailable", f"{MAX_UNDECIDED} events are being decided")
         else:
             event, stakes = self._offers.draft(request, actor, now)
-            talks = self._deals.talks(request.id, stakes, window_of(event), event.owed_w, now)
+            talks = None
+            if why := self._offers.refusal(event, stakes, now):
+                event.target_w, event.feasible_w, event.reason = None, 0.0, why
+            else:
+                talks = self._deals.talks(request.id, stakes, window_of(event), event.owed_w, now)
             self._begin(_Undecided(event, talks, "", [reply]), actor, now)
 
     def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
+from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.shares import (
     MOST_SKEW_S,
     LogPlace,
@@ -56,13 +57,26 @@ class SiteContact:
         """Of the site's last list of shares, for as long as `shares` is exactly that list."""
         self._listed_at: LogPlace | None = None
         self._newest: LogPlace = 0, 0
-        self._facts: SiteFacts | None = None
         self._ahead_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
         self._quote: tuple[LeaseTime, float, ShareQuote] | None = None
 
     @property
     def facts(self) -> SiteFacts | None:
-        return self._facts or self.record.facts
+        return self.outlook.facts if self.outlook else self.record.facts
+
+    def baseline_doubt(self, now: LeaseTime) -> BaselineDoubt:
+        """The load of a site that is out of reach may since have become anything.
+
+        That is no reason to refuse a drop: the site counts at its peak, so the others give it all.
+        """
+        if (facts := self.facts) is None:
+            return BaselineDoubt()
+        under_w, over_w = facts.baseline_w, max(facts.peak_w - facts.baseline_w, 0.0)
+        if self.outlook is None or not self.in_reach(now):
+            return BaselineDoubt(under_w, over_w, explained_w=under_w)
+        if self.outlook.doubt is None and not self.outlook.sure:
+            return BaselineDoubt(under_w, over_w)
+        return self.outlook.doubt or BaselineDoubt()
 
     @property
     def terms(self) -> SiteTerms:
@@ -116,10 +130,6 @@ class SiteContact:
             self._ahead_s.clear()
         self.outlook, self.error, self.shut_out = outlook, None, False
         self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
-        new, known = outlook.facts, self.facts
-        if known and not outlook.sure:
-            new = SiteFacts(known.baseline_w, known.fallen_w, new.peak_w, new.history)
-        self._facts = new
         if outlook.shares is not None:
             newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}
             self.shares, self._listed_at = outlook.shares | newer, outlook.place

@@ -1,6 +1,6 @@
 """A fleet's baseline, its standing offer, and previews of an event."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from functools import partial
 
 from wattlease.fleet.contact import ShareWindow, SiteContact
@@ -14,6 +14,7 @@ from wattlease.ledger.answering import check_baseline, check_times
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError, Reply
+from wattlease.model.baselines import BaselineDoubt, together
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import encode
 
@@ -67,10 +68,24 @@ class FleetOffers:
         )
         event.target_w = request.target_w(baseline_w)
         event.fallen_w = 0.0 if request.baseline_mw else sum(it.fallen_w for it in facts.values())
+        if not request.baseline_mw:
+            event.baseline_range_w = self._doubt(facts, now).range_w(baseline_w)
         check_baseline(baseline_w, sum(it.peak_w for it in facts.values()), "fleet")
         check_length(request)
         check_times(event, calendar, now - self._sites.since)
         return event, {site: Stake(it.baseline_w, it.peak_w) for site, it in facts.items()}
+
+    def refusal(self, event: EventRecord, stakes: Split, now: LeaseTime) -> str | None:
+        """Why an event that has just been drafted cannot count a drop from its baseline."""
+        if not event.request.drop_mw or event.baseline_range_w is None:
+            return None
+        if (why := self._doubt(stakes, now).refusal(event.baseline_w)) is None:
+            return None
+        unsure = (it for it in stakes if self._doubt([it], now).refusal(stakes[it].baseline_w))
+        return f"at {', '.join(unsure)}, {why}"
+
+    def _doubt(self, sites: Iterable[str], now: LeaseTime) -> BaselineDoubt:
+        return together(self._sites.contacts[site].baseline_doubt(now) for site in sites)
 
     def fallen_since_w(self, event: EventRecord, stakes: Split) -> float:
         """How much less load a drop would count from now, than when this event was drafted.
@@ -104,6 +119,10 @@ class FleetOffers:
 
     def preview(self, request: api.EventRequest, reply: Reply, now: LeaseTime) -> None:
         event, stakes = self.draft(request, "", now)
+        if why := self.refusal(event, stakes, now):
+            megawatts = event.baseline_w / 1e6, event.owed_w / 1e6, 0.0
+            reply(encode(views.Preview(False, *megawatts, why, 0, 0, 0, 0, 0.0)))
+            return
         # No split meets a target under zero, so the sites are only asked for quotes.
         talks = self._deals.talks("", stakes, window_of(event), -1.0, now)
         self._wait(partial(self._previewed, event, talks), reply)
@@ -135,7 +154,9 @@ class FleetOffers:
             request = api.EventRequest("", deadline_s, offer.hold_s, drop_mw=1.0, hall=hall)
             event, stakes = self.draft(request, "", now)
             talks = self._deals.talks("", stakes, window_of(event), 0.0, now)
-            impasse = talks.impasse(now, silent)
+            unsure = self.refusal(event, stakes, now)
+            impasse = Impasse(None, unsure) if unsure else talks.impasse(now, silent)
+            offer.baseline_range_mw = views.range_mw(event.baseline_range_w)
             offer.baseline_mw = event.baseline_w / 1e6
             offer.firm.append(views.Firm(deadline_s, feasible_w(event, impasse) / 1e6, impasse.why))
         return offer

@@ -10,6 +10,7 @@ from wattlease.fleet.ledger import FleetLedger
 from wattlease.fleet.views import fleet_event_view
 from wattlease.ledger.event_views import RECENT_IDS, event_state, listed_events
 from wattlease.model import views
+from wattlease.model.baselines import together
 from wattlease.model.fleet_views import SiteView
 from wattlease.model.timing import LeaseTime
 
@@ -70,6 +71,8 @@ def add_sites(status: views.Status, leader: FleetLeader, now: LeaseTime) -> None
     status.power_mw, status.estimated_mw = sample.power_mw, sample.estimated_mw
     status.work_share, status.led_s = sample.work_share, now - leader.sites.since
     status.baseline_mw = sum(it.baseline_mw or 0.0 for it in status.sites if it.state == "member")
+    doubt = together(it.baseline_doubt(now) for it in contacts if it.record.state == "member")
+    status.baseline_range_mw = views.range_mw(doubt.range_w(status.baseline_mw * 1e6))
     present = all(it.takes_shares(now) and it.record.state != "joining" for it in contacts)
     status.steady = bool(outlooks) and present and all(it.steady for it in outlooks)
     counts = zip(*(astuple(outlook.servers) for outlook in outlooks), strict=True)

@@ -9,6 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.seconds import EventSeconds
 from wattlease.model.views import ServerCounts
 
@@ -103,6 +104,8 @@ class SiteOutlook(Struct, frozen=True):
     shares: dict[str, ShareState] | None
     """By event, those with a live hold. None if they are as the poll's `digest` said."""
     sure: bool = True
-    """False if too many servers are unread for its baseline to be believed."""
+    """False if the site itself would refuse a drop from its baseline."""
     era: str = ""
     """Its calendar has not stepped while this has been the same. Empty between two eras."""
+    doubt: BaselineDoubt | None = None
+    """Of its baseline. A site of format 5's release says only whether it is `sure`."""

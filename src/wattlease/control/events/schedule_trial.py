@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
-from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.power import gate
 from wattlease.control.power.admission import Admission, FirmOffer, least_offer
 from wattlease.control.power.agenda import Agenda
@@ -156,9 +155,7 @@ class ScheduleTrial:
         just_elected = snapshot.now < self._events.server_table.since + LATE_S
         if just_elected and (fault or snapshot.scheduler_silent):
             raise ProblemError("unavailable", fault or "the scheduler's adapter has not reported")
-        if fault or not event.request.drop_mw:
-            return fault
-        return too_unsure(snapshot, limit.scope, event.baseline_w, event.baseline_range_w)
+        return fault or self._events.baselines.refusal(snapshot, event)
 
     def _sort(self, place: int, snapshot: SiteSnapshot) -> _Draft | None:
         """Answer an interval that needs no judging, or else draft its event."""

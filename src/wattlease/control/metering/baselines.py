@@ -6,19 +6,19 @@ from math import sqrt
 from wattlease.control.arrays import NEVER
 from wattlease.control.limits import BASELINE_S
 from wattlease.control.load.keeper import LoadKeeper
-from wattlease.control.metering.doubts import explained_w, scope_doubts_w, server_doubts_w
+from wattlease.control.metering.doubts import explained_w, server_doubts_w
 from wattlease.control.metering.free_spans import FreeMean
 from wattlease.control.metering.history import History
 from wattlease.control.metering.racks import rack_baseline_w
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.spoken import watts
+from wattlease.ledger.records import EventRecord
+from wattlease.model.baselines import EXACT, BaselineDoubt
 
 FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""
-EXACT = 0.001
-"""A doubt of under this share of a baseline is far less than the meters' own error."""
 NOISE_READINGS = 1.5
 """The table wanders by less than this many times the noise of one reading of all its meters."""
 
@@ -32,7 +32,10 @@ class Baselines:
     commitments: Commitments
 
     def power_w(self, snapshot: SiteSnapshot, scope: int, before_s: float = NEVER) -> float:
-        """Its baseline. With no free second on record, its load or its power stands in."""
+        """Its likeliest baseline. `doubt` says how far that can be trusted.
+
+        With no free second on record, its load or its power stands in, and all of it is in doubt.
+        """
         if snapshot.inventory.scopes.is_rack(scope):
             return rack_baseline_w(snapshot, scope, self.loads, self.history.held)
         if mean := self.history.free[scope].mean(before_s):
@@ -44,21 +47,34 @@ class Baselines:
         load_w = self._servers_load_w(snapshot, scope) + beyond_w
         return min(load_w, begun[0].baseline_w) if begun else load_w
 
+    def doubt(self, snapshot: SiteSnapshot, scope: int, before_s: float = NEVER) -> BaselineDoubt:
+        """In a second that nobody recorded, its servers may have drawn anything."""
+        inventory, guessed = snapshot.inventory, 0.0
+        if inventory.scopes.is_rack(scope):
+            under_w, over_w = (inventory.total(x, scope) for x in server_doubts_w(snapshot))
+        else:
+            mean = (spans := self.history.free[scope]).mean(before_s)
+            under_w, over_w = (mean.under_w, mean.over_w) if mean else (0.0, 0.0)
+            guessed = spans.unrecorded_s(before_s) / BASELINE_S
+        guessed_w = guessed and guessed * self.power_w(snapshot, scope, before_s)
+        over_w += guessed and max(guessed * most_w(snapshot, scope) - guessed_w, 0.0)
+        figures_w = under_w + guessed_w, over_w, explained_w(snapshot, scope), guessed_w
+        return BaselineDoubt(*map(float, figures_w))
+
     def range_w(
         self, snapshot: SiteSnapshot, scope: int, baseline_w: float, before_s: float = NEVER
     ) -> tuple[float, float] | None:
-        """The least and the most that its baseline can truly be. None if every server was read."""
-        if snapshot.inventory.scopes.is_rack(scope):
-            under_w, over_w = (
-                snapshot.inventory.total(x, scope) for x in server_doubts_w(snapshot)
-            )
-        elif mean := self.history.free[scope].mean(before_s):
-            under_w, over_w = mean.under_w, mean.over_w
-        else:
-            under_w, over_w = scope_doubts_w(snapshot)[:, scope].tolist()
-        if under_w + over_w <= EXACT * baseline_w:
+        return self.doubt(snapshot, scope, before_s).range_w(baseline_w)
+
+    def refusal(self, snapshot: SiteSnapshot, event: EventRecord) -> str | None:
+        """Why a drafted event cannot count from its baseline.
+
+        A limit needs none, and an amendment has the one that was accepted.
+        """
+        if event.revision or not event.request.drop_mw or event.baseline_range_w is None:
             return None
-        return max(baseline_w - under_w, 0.0), baseline_w + over_w
+        scope = snapshot.inventory.scope_of(event.request)
+        return self.doubt(snapshot, scope, event.start.timestamp()).refusal(event.baseline_w)
 
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""
@@ -109,15 +125,3 @@ class Baselines:
             NOISE_READINGS * snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
         )
         return fall_w if fall_w > max(noise, EXACT) * mean.power_w else 0.0
-
-
-def too_unsure(
-    snapshot: SiteSnapshot, scope: int, baseline_w: float, range_w: tuple[float, float] | None
-) -> str | None:
-    """Why no drop can count from it. One that is too low only makes the site give more."""
-    if range_w is None or baseline_w - range_w[0] <= explained_w(snapshot, scope):
-        return None
-    return (
-        f"too many servers are unread, so the baseline may be anything from {watts(range_w[0])} to "
-        f"{watts(range_w[1])}: give baseline_mw or a limit, or ask again 10 s after they answer"
-    )

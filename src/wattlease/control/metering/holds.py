@@ -41,6 +41,7 @@ class HallHolds:
         """Some hall is no longer limited, and is not yet back."""
         self._ordinary = OrdinaryHalls(history, commitments, now)
         self._take_over(now)
+        history.held |= commitments.some_unknown
 
     def mark(
         self, snapshot: SiteSnapshot, acting: list[Limit], holding: Mask, waiting_w: Floats
@@ -56,6 +57,8 @@ class HallHolds:
         self._ordinary.follow(snapshot, holding)
         limited = holding & (~self._ordinary.halls | covered(events, history))
         limited |= covered([*acting, *deep], history)
+        # A restored site raises nothing until it has its shares again, and may be holding one.
+        limited |= self._commitments.some_unknown
         begins, was_acting = bool((limited & ~history.held).any()), history.acting
         if limited.any():
             self._last_held_token = self._ledger.state.last_token
@@ -92,8 +95,13 @@ class HallHolds:
         for name, revision in history.acting:
             if any(limit.revision == revision for limit in commitments.of(name)):
                 commitments.act_for(name)
-        if not (history.held.any() or commitments.acting or commitments.begun(now)):
-            return  # Any hold in the log ended while there was no leader, perhaps long ago.
+        # Only a leader raises power, so a logged hold lasts until some leader has seen it end.
+        # A controller's own memory can show that. After a restore, the lost entries may have.
+        seen_free = history.last_s > _began_s(logged)
+        may_have_ended = seen_free or state.roll_call is not None
+        goes_on = history.held.any() or commitments.acting or commitments.begun(now)
+        if may_have_ended and not goes_on:
+            return
         index_of = self._inventory.hall_index
         by_scope = {index_of[name]: x for name, x in logged.halls.items() if name in index_of}
         history.held[list(by_scope)] = True
@@ -114,3 +122,8 @@ class HallHolds:
             if job.state == "parked" and home is not None:
                 halls[inventory.hall[home]] = True
         return halls
+
+
+def _began_s(logged: LoggedHolds) -> float:
+    """The calendar time from which the last of these halls was held down."""
+    return max((spans[-1].end_s for spans in logged.halls.values() if spans), default=-np.inf)

@@ -4,11 +4,12 @@ from dataclasses import dataclass
 from datetime import datetime
 from functools import cache, partial
 
-from wattlease.control.metering.baselines import EXACT, FRESH_S, Baselines
+from wattlease.control.metering.baselines import FRESH_S, Baselines
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.figures import mean_mw
 from wattlease.ledger.records import EventRecord, StartLoad
 from wattlease.ledger.state import Ledger
+from wattlease.model.baselines import EXACT
 
 
 @dataclass(eq=False)

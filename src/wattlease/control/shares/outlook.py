@@ -10,7 +10,6 @@ from wattlease.control.arrays import NEVER
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
 from wattlease.control.leader import Leader
-from wattlease.control.metering.baselines import too_unsure
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
@@ -65,12 +64,7 @@ class Outlooks:
         )
         baseline_w = leader.baselines.power_w(view, WHOLE_SITE)
         fallen_w = leader.baselines.fallen_w(view, WHOLE_SITE, at.timestamp())
-        unsure = too_unsure(
-            view,
-            WHOLE_SITE,
-            baseline_w,
-            leader.baselines.range_w(view, WHOLE_SITE, baseline_w),
-        )
+        doubt = leader.baselines.doubt(view, WHOLE_SITE)
         return SiteOutlook(
             place=place,
             calendar_s=at.timestamp(),
@@ -87,7 +81,8 @@ class Outlooks:
             own_limit=self._own_limit(now),
             digest=digest,
             shares=None if digest == request.digest else shares,
-            sure=not unsure,
+            sure=not doubt.refusal(baseline_w),
+            doubt=doubt,
         )
 
     def quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:

@@ -58,14 +58,12 @@ class LinkWatch:
             yield from ((since - zero, until - zero) for since, until in self._waits[kind])
 
     def report_in(self, request: api.Request, outcome: api.Outcome) -> BaselineReport | None:
-        """Call it as the site answers. A fleet ignores a baseline that the site is not sure of."""
+        """Call it as the site answers."""
         controller, now_s = self._cluster.leader(), self._world.now
         leader = controller.core.leader if controller else None
         if not (isinstance(request, api.GetOutlook) and isinstance(outcome, bytes)):
             return None
         outlook = msgspec.json.decode(outcome, type=SiteOutlook)
-        if not outlook.sure:
-            return None
         baseline_w = outlook.facts.baseline_w
         if leader is None or (view := leader.latest) is None:  # It has fallen since it answered.
             return BaselineReport(now_s, baseline_w, (baseline_w, baseline_w), [])
