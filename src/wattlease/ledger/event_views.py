@@ -131,7 +131,7 @@ def _gave_all_it_had(event: EventRecord) -> bool:
     floor_mw = next((x.low_mw for x in event.findings if x.reason == "too_little_load"), 0.0)
     most_mw = floor_mw + (event.slack_w or 0.0) / 1e6
     over_mw = (x.low_mw for x in event.findings if x.reason == "over_limit")
-    return event.owed_w / 1e6 < floor_mw and max(over_mw, default=0.0) <= most_mw
+    return event.deepest_w / 1e6 < floor_mw and max(over_mw, default=0.0) <= most_mw
 
 
 def sample_of(event: EventRecord, point: Point) -> views.Sample:

@@ -19,12 +19,27 @@ FIRINGS = "\0"
 """Reserves' firings count as a programme of their own. No request can have this name."""
 
 
-class _SoldDrop(NamedTuple):
-    since: datetime
-    until: datetime
+class SoldDrop(NamedTuple):
+    """A part of an event's window in which its buyer is owed one drop."""
+
+    event: str
     programme: str
     hall: str | None
+    from_w: float
+    """The load that it counts from."""
+    since: datetime
+    until: datetime
+    owed_w: float
+    """The target, which also has what the drop is stacked on."""
     drop_w: float
+
+    @classmethod
+    def of(
+        cls, event: EventRecord, since: datetime, until: datetime, owed_w: float, drop_w: float
+    ) -> "SoldDrop":
+        request, from_w = event.request, event.baseline_w - (event.fallen_w or 0.0)
+        terms = request.id, programme_of(event), request.hall, from_w
+        return cls(*terms, since, until, owed_w, drop_w)
 
 
 def programme_of(event: EventRecord) -> str:
@@ -38,17 +53,35 @@ def sold_w(event: EventRecord) -> float:
     return (event.request.drop_mw or 0.0) * 1e6
 
 
+def sold_drops(event: EventRecord) -> list[SoldDrop]:
+    """One for each target that an accepted event has had, by the terms that set that target."""
+    if event.target_w is None or event.request.rack:
+        return []
+    fallen_w, newest_w = event.fallen_w or 0.0, sold_w(event)
+    by_target_w = {
+        terms.target_w - fallen_w * bool(terms.request.drop_mw): (terms.request.drop_mw or 0) * 1e6
+        for terms in event.terms
+    }
+    # Of a mandatory order, only the firm part is owed.
+    return [
+        SoldDrop.of(event, since, until, owed_w, drop_w)
+        for since, until, owed_w in event.spans()
+        if (drop_w := min(by_target_w.get(owed_w, newest_w), event.baseline_w - fallen_w - owed_w))
+        > 0
+    ]
+
+
 class OtherProgrammes:
     """The drops that have been sold outside one request's programme, on any of its servers."""
 
     def __init__(self, request: EventRequest, events: Iterable[EventRecord]) -> None:
         own = composed(request.programme or UNNAMED)
-        # A reserve names no programme, so it shares one with the requests that name none.
+        # A request that names no programme keeps its plain target. A firing goes on top of it.
         shared = {own, FIRINGS} if own == UNNAMED else {own}
         self._drops = [
-            _SoldDrop(event.due, event.end, programme, event.request.hall, drop_w)
+            SoldDrop.of(event, event.due, event.end, event.owed_w, drop_w)
             for event in events
-            if (programme := programme_of(event)) not in shared
+            if programme_of(event) not in shared
             and event.target_w is not None
             and not (request.rack or event.request.rack)
             and (request.hall is None or event.request.hall in (None, request.hall))
@@ -60,7 +93,7 @@ class OtherProgrammes:
         drops = [x for x in self._drops if max(x.since, since) < min(x.until, until)]
         rises = {max(drop.since, since) for drop in drops}
         return max(
-            (_together_w(x for x in drops if x.since <= at < x.until) for at in rises), default=0.0
+            (together_w(x for x in drops if x.since <= at < x.until) for at in rises), default=0.0
         )
 
     def stack(self, event: EventRecord) -> None:
@@ -81,7 +114,7 @@ class OtherProgrammes:
         return max(old.stacked_w, self.most_w(old.end, new.end))
 
 
-def _together_w(drops: Iterable[_SoldDrop]) -> float:
+def together_w(drops: Iterable[SoldDrop]) -> float:
     """A programme is owed its deepest drop of the site, or the sum of its halls' if more."""
     deepest_w: defaultdict[str, dict[str | None, float]] = defaultdict(dict)
     for drop in drops:

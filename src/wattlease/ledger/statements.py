@@ -124,6 +124,7 @@ def _hour_view(hour: Hour) -> HourView:
 
 def _stated(event: EventRecord) -> StatedEvent:
     figures = event.figures or figures_of(event, points_of(event), still_open=not event.closed)
+    own_w = max(counted_from_w(event) - event.stacked_w - event.owed_w, 0.0)
     return StatedEvent(
         id=event.request.id,
         reserve=event.reserve,
@@ -131,7 +132,7 @@ def _stated(event: EventRecord) -> StatedEvent:
         due=event.due,
         end=max(event.end, event.due),
         verdict=verdict_of(event),
-        owed_mw=max(counted_from_w(event) - event.stacked_w - event.owed_w, 0.0) / 1e6,
+        owed_mw=event.sold_mw[-1][1] if event.sold_mw else own_w / 1e6,
         delivered_mwh=figures.delivered_mwh,
     )
 

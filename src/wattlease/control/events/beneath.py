@@ -1,0 +1,85 @@
+"""What a firing goes on top of: the programmes' drops, and the firings that fall due before it.
+
+A firing's baseline shows only what was being given in its ten seconds. Whatever else has been sold
+is taken off that baseline for as long as it is owed, and the firing's own share counts from what
+is left. So what adds up is delivered in full, in whatever order it was asked for.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+
+import numpy as np
+
+from wattlease.control.limits import BASELINE_S
+from wattlease.ledger.programmes import SoldDrop, sold_drops, together_w
+from wattlease.ledger.records import EventRecord, State
+from wattlease.ledger.reserves import ReserveRecord
+
+BASELINE = timedelta(seconds=BASELINE_S)
+
+
+@dataclass(frozen=True)
+class Beneath:
+    drops: list[SoldDrop]
+    reserves: list[ReserveRecord]
+    """Each has a firing under way."""
+
+    @classmethod
+    def among(cls, events: Iterable[EventRecord], reserves: list[ReserveRecord]) -> "Beneath":
+        drops = [drop for event in events if not event.reserve for drop in sold_drops(event)]
+        return cls(drops, [reserve for reserve in reserves if reserve.firing])
+
+    def before(self, due: datetime, own: ReserveRecord, state: State) -> "Beneath":
+        """Of two firings, only the one that falls due later answers for their sum."""
+        earlier = [
+            other
+            for other in self.reserves
+            if other.firing
+            and (state.events[other.firing.event].due, other.number) < (due, own.number)
+        ]
+        return Beneath(self.drops, earlier)
+
+    def edges(self) -> set[datetime]:
+        """The times at which `level_w` may change."""
+        shares = (at for x in self.reserves if x.firing for at, _ in x.owed_mw(x.firing))
+        return {*shares, *(at for drop in self.drops for at in (drop.since, drop.until))}
+
+    def shown_w(self, at: datetime, halls_w: dict[str, float]) -> dict[str, float]:
+        """By event: how much of it shows in a baseline that ends then.
+
+        `halls_w` has each hall's mean power in that baseline. A drop of the whole site needs no
+        figure, since its target is a level of the site's power.
+        """
+        shown_w = {x.firing.event: _mean_owed_w(x, at) for x in self.reserves if x.firing}
+        fired_w = sum(shown_w.values())
+        for drop in self.drops:
+            if drop.hall is not None:
+                owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
+                fall_w = drop.from_w - halls_w.get(drop.hall, drop.from_w) - fired_w
+                known_w = shown_w.get(drop.event, 0.0)
+                shown_w[drop.event] = max(owed * drop.drop_w, fall_w, known_w)
+        return shown_w
+
+    def level_w(self, baseline_w: float, shown_w: dict[str, float], at: datetime) -> float:
+        """The power from which a firing's own share counts at that time."""
+        fired_w = {x.firing.event: x.owed_at_w(x.firing, at) for x in self.reserves if x.firing}
+        unshown_w = sum(max(w - shown_w.get(name, 0.0), 0.0) for name, w in fired_w.items())
+        drops = [drop for drop in self.drops if drop.since <= at < drop.until]
+        of_halls = [drop for drop in drops if drop.hall is not None]
+        if of_site := [drop for drop in drops if drop.hall is None]:
+            # A target may be stacked on this very firing, or on a drop that has ended.
+            sold_w, halls_w = together_w(drops), together_w(of_halls)
+            sold_to_w = min(max(x.from_w - sold_w, x.owed_w - halls_w) for x in of_site)
+            return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
+        for hall in sorted({drop.hall or "" for drop in of_halls}):
+            seen_w = max(shown_w.get(x.event, 0.0) for x in self.drops if x.hall == hall)
+            unshown_w += max(together_w(x for x in of_halls if x.hall == hall) - seen_w, 0.0)
+        return baseline_w - unshown_w
+
+
+def _mean_owed_w(reserve: ReserveRecord, at: datetime) -> float:
+    """By its firing, over a baseline that ends then."""
+    parts = reserve.owed_mw(reserve.firings[-1])
+    shares = np.clip([(at - since) / BASELINE for since, _ in parts], 0, 1)
+    return float(np.diff([mw for _, mw in parts], prepend=0.0) @ shares) * 1e6

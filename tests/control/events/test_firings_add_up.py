@@ -1,0 +1,115 @@
+"""A firing adds to every drop and to every other firing, whichever was asked for first."""
+
+import pytest
+
+from tests.control.events.test_reserves import book, kill_controllers
+from tests.control.live import LiveSite
+from wattlease.model import api
+
+MW = 0.02
+"""Of a site that draws 0.24."""
+
+
+@pytest.fixture
+def live():
+    return LiveSite(40, layout={"halls": 2, "ramp_mw_per_s": 0.1})
+
+
+def reserve(live, name="r", mw=MW, **terms):
+    answer = book(live, name, mw, **{"deadline_s": 2, "hold_s": 60} | terms)
+    assert answer.result == "accepted", answer.reason
+
+
+def call(live, name="r"):
+    live.ask(api.CallReserve(name, f"call of {name}"))
+
+
+def given_mw(live, before_mw, for_s):
+    live.wait(for_s)
+    return before_mw - live.window_mw(live.world.calendar(-for_s), live.world.calendar()).mean()
+
+
+def verdicts(live, *names):
+    return [live.ask(api.GetEvent(name)).verdict for name in names]
+
+
+@pytest.mark.parametrize("hall", [None, "0"])
+@pytest.mark.parametrize("programme", [None, "capacity"])
+@pytest.mark.parametrize("called", ["before the booking", "before the start", "as it falls due"])
+def test_a_firing_and_a_drop_give_their_sum(live, called, programme, hall):
+    reserve(live)
+    before_mw = live.power_mw()
+    if called == "before the booking":
+        call(live)
+        live.wait(3)
+    drop = live.event("drop", 10, 20, 10, drop_mw=1.5 * MW, programme=programme, hall=hall)
+    assert drop.result == "accepted", drop.reason
+    for moment, wait_s in (("before the start", 7), ("as it falls due", 12), ("later", 4)):
+        live.wait(wait_s)
+        if called == moment:
+            call(live)
+    assert 2.5 * MW <= given_mw(live, before_mw, 15) < 3.5 * MW  # Nothing is added twice.
+    live.wait(55)
+    assert verdicts(live, "drop", "r.1") == ["kept", "kept"]
+
+
+def test_once_the_drop_is_cancelled_only_the_firing_is_held(live):
+    reserve(live)
+    before_mw = live.power_mw()
+    live.event("drop", 10, 60, 5, drop_mw=2 * MW)
+    call(live)
+    live.wait(20)
+    live.ask(api.CancelEvent("drop"))
+    live.wait(20)
+    assert MW <= given_mw(live, before_mw, 15) < 1.5 * MW
+
+
+def test_the_relays_give_the_sum_with_no_leader(live):
+    reserve(live, mw=2 * MW)
+    before_mw = live.power_mw()
+    assert live.event("drop", 10, 30, 20, drop_mw=3 * MW).result == "accepted"
+    call(live)
+    live.wait(12)
+    kill_controllers(live)
+    live.wait(18)
+    assert given_mw(live, before_mw, 15) >= 5 * MW
+
+
+def test_a_slow_firing_is_not_shed_early_or_owed_by_a_quick_one(live):
+    reserve(live, "quick")
+    reserve(live, "slow", 1.5 * MW, deadline_s=40, hold_s=15)
+    before_mw = live.power_mw()
+    call(live, "quick")
+    live.wait(3)
+    call(live, "slow")
+    live.wait(12)
+    assert MW <= given_mw(live, before_mw, 10) < 1.5 * MW
+    live.wait(18)
+    assert given_mw(live, before_mw, 14) >= 2.5 * MW
+    live.wait(20)
+    assert len(live.ask(api.GetEvent("quick.1")).targets) == 1
+    assert verdicts(live, "quick.1", "slow.1") == ["kept", "kept"]
+
+
+def test_a_quick_firing_that_overtakes_a_slow_one_still_adds_to_it(live):
+    reserve(live, "quick")
+    reserve(live, "slow", 1.5 * MW, deadline_s=40, hold_s=15)
+    before_mw = live.power_mw()
+    call(live, "slow")
+    live.wait(10)
+    call(live, "quick")
+    live.wait(30)
+    assert 2.5 * MW <= given_mw(live, before_mw, 14) < 3.2 * MW
+
+
+def test_a_second_firing_that_finds_too_little_load_leaves_the_first_kept(live):
+    reserve(live, "first", hold_s=30)
+    reserve(live, "second", 4 * MW, hold_s=10)
+    live.end_jobs(26)
+    live.wait(20)
+    call(live, "first")
+    live.wait(12)
+    call(live, "second")
+    live.wait(35)
+    assert verdicts(live, "first.1", "second.1") == ["kept", "short"]
+    assert live.ask(api.GetEvent("second.1")).target_mw > 0
