@@ -17,15 +17,15 @@ def test_traces_catch_up_after_an_outage_in_small_steps_and_lose_nothing(monkeyp
     for controller in live.cluster.controllers:
         controller.kill()
     live.wait(150)
-    work, shared_at = {}, claims.shared_at
+    work, credited = {}, claims.credited
 
     def count(kind, amount):
         key = kind, live.world.now
         work[key] = work.get(key, 0) + amount
 
-    def counted(halls, *rest):
-        count("claims", len(halls))
-        return shared_at(halls, *rest)
+    def counted(weighed):
+        count("claims", len(weighed))
+        return credited(weighed)
 
     def on_entry(decide):
         def deciding(self, watched: entries.EventWatched):
@@ -35,7 +35,7 @@ def test_traces_catch_up_after_an_outage_in_small_steps_and_lose_nothing(monkeyp
         return deciding
 
     recorder = trace_recorder.TraceRecorder
-    monkeypatch.setattr(claims, "shared_at", counted)
+    monkeypatch.setattr(claims, "credited", counted)
     monkeypatch.setattr(recorder, "_decide", on_entry(recorder._decide))
     for controller in live.cluster.controllers:
         controller.revive()

@@ -159,7 +159,7 @@ def test_an_event_over_the_months_end_is_paid_once_in_all(meter):
         ({"drop_mw": 4}, {"drop_mw": 1, "reserve": "fast"}, 5, 5),
         ({"drop_mw": 4}, {"limit_mw": 23}, 7, 6),
         ({"drop_mw": 4}, {"drop_mw": 8, "programme": "other"}, 4, 2),
-        ({"limit_mw": 24}, {"drop_mw": 3, "programme": "other"}, 4, 4),
+        ({"limit_mw": 24}, {"drop_mw": 3, "programme": "other"}, 6, 4),
         ({"drop_mw": 4, "baseline_mw": 27}, {"drop_mw": 1}, 4, 3),
         ({"limit_mw": 31, "hall": "a"}, {"drop_mw": 1}, 2, 2),
     ],
@@ -177,6 +177,16 @@ def test_an_interval_that_delivers_just_what_it_owes_is_not_short_by_minus_zero(
     meter = meter_file(tmp_path, lambda x: 29.9 if x in lowered else 30, *span)
     month = settled(state_with(event("a", NOON, 30, drop_mw=0.1)), meter, NO_TOLERANCE)
     assert [row["shortfall_mwh"] for row in rows(month, "intervals.csv")] == ["0"]
+
+
+@pytest.mark.parametrize(("metered_mw", "short_mw"), [(24, [0, 0]), (27, [3, 1.5]), (30, [6, 3])])
+def test_a_limit_and_another_buyers_drop_are_each_owed_in_full(tmp_path, metered_mw, short_mw):
+    lowered, span = instants(NOON, "2026-10-15T11:00Z", 15), ("2026-10-01T00Z", "2026-10-16T00Z")
+    meter = meter_file(tmp_path, lambda x: metered_mw if x in lowered else 30, *span)
+    limit = event("a", NOON, 30, limit_mw=24, programme="a")
+    state = state_with(limit, event("b", NOON, 30, drop_mw=3, programme="b"))
+    months = (settled(state, meter, replace(NO_TOLERANCE, programme=name)) for name in "ab")
+    assert [2 * month.runs[0].intervals[0].shortfall_mwh for month in months] == approx(short_mw)
 
 
 def test_three_buyers_together_pay_for_one_fall(tmp_path):

@@ -45,7 +45,8 @@ class LoadsAtStart:
             old_mw = event.start_load.periods[0].power_mw
             if load_mw == old_mw or (load_mw > old_mw and split.keys() - self.logged_w.keys()):
                 return None
-        return StartLoad(self.start, [Period(self.start - BASELINE, self.start, load_mw)])
+        period = Period(self.start - BASELINE, self.start, load_mw)
+        return StartLoad(self.start, [period], counts_a_rise=True)
 
 
 def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventRecord]) -> Floats:

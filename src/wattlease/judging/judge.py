@@ -42,7 +42,9 @@ class Judge:
     def __init__(self, event: EventRecord) -> None:
         self._event = event
         self._parts = [
-            _Owed(event.offset_s(since), event.offset_s(until), owed_w, event.slack_w)
+            _Owed(
+                event.offset_s(since), event.offset_s(until), owed_w - event.doubt_w, event.slack_w
+            )
             for since, until, owed_w in event.spans()
         ]
         self._evidence = replace(event.evidence or Evidence(-inf, last_high_w=inf))
@@ -51,7 +53,7 @@ class Judge:
         self._lenient_w = 0.0
 
     def allow_for_doubt(self, doubt_w: float) -> None:
-        """A firing's target is this much under what it most likely owes, which is no miss."""
+        """A firing's aim is this much under what it most likely owes. To lack that is no miss."""
         self._lenient_w += doubt_w
 
     def doubt(self, reason: Reason) -> None:

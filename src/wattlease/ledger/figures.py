@@ -85,14 +85,19 @@ def start_load_w(event: EventRecord) -> float | None:
 
 
 def counted_from_w(event: EventRecord) -> float:
-    """Load that had gone before an event began is no part of what it delivered."""
+    """A drop counts from what was promised, and a limit from the load that it found."""
     if event.request.baseline_mw is not None:
         return event.baseline_w
     if event.fallen_w is not None and event.request.drop_mw:
         return event.baseline_w - event.fallen_w
     if (load_w := start_load_w(event)) is None:
         return event.baseline_w
-    return load_w if load_w < event.baseline_w * (1 - BASELINE_ERROR) else event.baseline_w
+    moved_w = abs(load_w - event.baseline_w) if _counts_a_rise(event) else event.baseline_w - load_w
+    return load_w if moved_w > BASELINE_ERROR * event.baseline_w else event.baseline_w
+
+
+def _counts_a_rise(event: EventRecord) -> bool:
+    return event.start_load is not None and event.start_load.counts_a_rise
 
 
 def figures_of(event: EventRecord, points: list[Point], still_open: bool) -> Figures:
@@ -106,6 +111,9 @@ def figures_of(event: EventRecord, points: list[Point], still_open: bool) -> Fig
     parts = [WindowPart.of(event.start, since, until, w / 1e6) for since, until, w in event.spans()]
     levels_mw = event.baseline_w / 1e6, event.target_w / 1e6, counted_from_w(event) / 1e6
     figures = measure(WindowTerms(*levels_mw, parts, still_open), series)
+    if _counts_a_rise(event) and figures.delivered_mwh:
+        # Load may rise under a limit that never binds. That delivers nothing, and takes nothing.
+        figures.delivered_mwh = max(figures.delivered_mwh, 0.0)
     figures.band_swing_mw = event.band_swing_w and event.band_swing_w / 1e6
     if event.recovery_s is not None:
         figures.recovery_s = event.recovery_s

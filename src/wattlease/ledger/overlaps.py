@@ -1,55 +1,110 @@
-"""Sharing out a drop among overlapping events, so that each watt-hour is claimed once.
+"""Sharing out a drop among overlapping events and firings, so that each watt-hour is claimed once.
 
-Halls' events claim before the site's, and otherwise the first accepted claims first. Each takes
-no more than the drop that it owed, except the last, which takes what is left.
+They claim in three turns. In each, halls go before the site.
+
+1. What adds up: each programme its deepest drop, and each firing its own.
+2. Each event the rest of what it owed, in order of acceptance.
+3. What is left goes to the last accepted that can have given it.
 """
 
 from collections import defaultdict
+from math import inf
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.ledger.arithmetic import Floats
+from wattlease.ledger.programmes import FIRINGS
+
+
+class DropClaim(NamedTuple):
+    """An event whose window is open, at one moment. Powers are in any one unit."""
+
+    hall: str | None
+    drop: float
+    """How far its scope is under what it drew with nothing held down."""
+    owed: float
+    """The drop that its own buyer is owed."""
+    programme: str | None = None
+    """None for a limit, which adds to nothing."""
+    most: float = inf
+    """For a firing: how far power is under the level from which its own share counts."""
 
 
 class Claimant(NamedTuple):
-    """An event at a run of moments. Powers are in any one unit."""
+    """An event at a run of moments."""
 
     hall: str | None
     drop: Floats
-    """How far its scope is under the load that it counts from."""
     owed_drop: Floats
-    """The drop that it owes; NaN outside its window."""
+    """NaN outside its window."""
 
 
 def shared(claimants: list[Claimant]) -> list[Floats]:
     """For each, in order of acceptance: the part of its drop that the others claim."""
     shares = [np.zeros(len(each.drop)) for each in claimants]
     for moment in range(len(claimants[0].drop) if claimants else 0):
-        inside = [n for n, each in enumerate(claimants) if np.isfinite(each.owed_drop[moment])]
-        present = [claimants[n] for n in inside]
-        drops, owed = [x.drop[moment] for x in present], [x.owed_drop[moment] for x in present]
-        for n, share in zip(inside, shared_at([x.hall for x in present], drops, owed), strict=True):
-            shares[n][moment] = share
+        present = {
+            n: DropClaim(each.hall, each.drop[moment], each.owed_drop[moment])
+            for n, each in enumerate(claimants)
+            if np.isfinite(each.owed_drop[moment])
+        }
+        for n, credit in zip(present, credited([*present.values()]), strict=True):
+            shares[n][moment] = max(present[n].drop - credit, 0.0)
     return shares
 
 
-def shared_at(halls: list[str | None], drops: list[float], owed: list[float]) -> list[float]:
-    """The same at one moment, for the events whose windows are open."""
-    last_in = {hall: index for index, hall in enumerate(halls)}
-    takes_the_rest = {last_in[None]} if None in last_in else set(last_in.values())
-    taken: defaultdict[str | None, float] = defaultdict(float)
-    shares = [0.0] * len(halls)
-    for index in sorted(range(len(halls)), key=lambda index: halls[index] is None):
-        hall, drop = halls[index], drops[index]
-        if drop <= 0:
-            continue
-        claim = drop - taken[hall]
-        if index not in takes_the_rest and owed[index] < claim:
-            claim = owed[index]
-        if claim > 0:
-            for scope in {hall, None}:
-                taken[scope] += claim
-            drop -= claim
-        shares[index] = drop
-    return shares
+def credited(claims: list[DropClaim]) -> list[float]:
+    """What each has delivered. `claims` is in order of acceptance."""
+    book = _Book(claims)
+    order = sorted(range(len(claims)), key=lambda n: claims[n].hall is None)
+    added = _adding_up(claims)
+    for n in order:
+        book.credit(n, up_to=added.get(n, 0.0))
+    for n in order:
+        book.credit(n, up_to=claims[n].owed)
+    for n in reversed([n for n in order if claims[n].hall is None] or order):
+        book.credit(n, up_to=inf)
+    return book.credits
+
+
+def _adding_up(claims: list[DropClaim]) -> dict[int, float]:
+    """By index: what each drop adds to the total that is sold. Empty with only one programme."""
+    sold = [n for n, each in enumerate(claims) if each.programme is not None]
+    programmes = {claims[n].programme for n in sold}
+    if len(programmes) < 2 and FIRINGS not in programmes:
+        return {}
+    added, so_far = {}, defaultdict[tuple[str | None, str | None], float](float)
+    for n in sorted(sold, key=lambda n: (claims[n].hall is None, -claims[n].owed)):
+        hall, _, owed, programme, _ = claims[n]
+        added[n] = owed if programme == FIRINGS else max(owed - so_far[programme, hall], 0.0)
+        for scope in {hall, None}:
+            so_far[programme, scope] += added[n]
+    return added
+
+
+class _Book:
+    """Two events of one scope may count from different loads. Those that count from any one load,
+    or from less, together get no more than power is under that load."""
+
+    def __init__(self, claims: list[DropClaim]) -> None:
+        self._claims = claims
+        self.credits = [0.0] * len(claims)
+        self._drops = np.array([each.drop for each in claims], float)
+        self._left = self._drops.copy()
+        halls = np.array([each.hall for each in claims], object)
+        self._in = {hall: halls == hall for hall in {None, *halls}}
+        self._site_has_claimed = False
+
+    def credit(self, n: int, up_to: float) -> None:
+        """A hall's drop is part of the site's. It takes nothing that the site has been given."""
+        claim = self._claims[n]
+        if (wanted := min(up_to, claim.most) - self.credits[n]) <= 0 or self._left[n] <= 0:
+            return
+        rivals = self._in[claim.hall] & (self._drops >= claim.drop)
+        payers = rivals if claim.hall is None else rivals | self._in[None]
+        left = float(self._left[payers if self._site_has_claimed else rivals].min())
+        if (more := min(wanted, left)) > 0:
+            self._left[payers] -= more
+            self.credits[n] += more
+            self._site_has_claimed |= claim.hall is None

@@ -57,18 +57,19 @@ def sold_drops(event: EventRecord) -> list[SoldDrop]:
     """One for each target that an accepted event has had, by the terms that set that target."""
     if event.target_w is None or event.request.rack:
         return []
-    fallen_w, newest_w = event.fallen_w or 0.0, sold_w(event)
-    by_target_w = {
-        terms.target_w - fallen_w * bool(terms.request.drop_mw): (terms.request.drop_mw or 0) * 1e6
+    fallen_w, drops = event.fallen_w or 0.0, []
+    by_target_mw = {
+        terms.target_w - fallen_w * bool(terms.request.drop_mw): terms.request.drop_mw or 0.0
         for terms in event.terms
     }
-    # Of a mandatory order, only the firm part is owed.
-    return [
-        SoldDrop.of(event, since, until, owed_w, drop_w)
-        for since, until, owed_w in event.spans()
-        if (drop_w := min(by_target_w.get(owed_w, newest_w), event.baseline_w - fallen_w - owed_w))
-        > 0
-    ]
+    for since, until, owed_w in event.spans():
+        drop_mw = by_target_mw.get(owed_w, sold_w(event) / 1e6)
+        if event.sold_mw:
+            drop_mw = next((mw for at, mw in reversed(event.sold_mw) if at < until), 0.0)
+        # Of a mandatory order, only the firm part is owed.
+        if (drop_w := min(drop_mw * 1e6, event.baseline_w - fallen_w - owed_w)) > 0:
+            drops.append(SoldDrop.of(event, since, until, owed_w, drop_w))
+    return drops
 
 
 class OtherProgrammes:
@@ -121,17 +122,3 @@ def together_w(drops: Iterable[SoldDrop]) -> float:
         by_hall_w = deepest_w[drop.programme]
         by_hall_w[drop.hall] = max(drop.drop_w, by_hall_w.get(drop.hall, 0.0))
     return sum(max(each_w.pop(None, 0.0), sum(each_w.values())) for each_w in deepest_w.values())
-
-
-def claiming_order(events: list[EventRecord]) -> list[int]:
-    """The indexes of overlapping events, in the order in which they claim the energy delivered.
-
-    Each programme's deepest drop goes first. Otherwise a second drop of an earlier programme, which
-    made the site give no more, would take the energy that the next programme has bought.
-    """
-    deepest: dict[tuple[str, str | None], int] = {}
-    for index in sorted(range(len(events)), key=lambda index: -sold_w(events[index])):
-        if sold_w(event := events[index]):
-            deepest.setdefault((programme_of(event), event.request.hall), index)
-    first = set(deepest.values()) if len({name for name, _ in deepest}) > 1 else set()
-    return sorted(range(len(events)), key=lambda index: index not in first)

@@ -152,7 +152,7 @@ def _stated_terms(event: EventRecord) -> StatedTerms:
         reserve=event.reserve,
         hall=request.hall,
         baseline_mw=None if request.hall else request.baseline_mw,
-        eased_by=[] if event.reserve else every.eased_by(),
+        eased_by=every.eased_by(),
         lost_server_s=event.lost_by_team and dict(event.lost_by_team),
     )
 

@@ -13,7 +13,10 @@ MW, FALL_S, HOLD_S = 0.04, 20, 25
 
 
 def fired(deadline_s, down_s, event_mw=0.0, mw=MW, of_offer=None):
-    """The reserve is of `mw`, or of that share of the offer."""
+    """Its trace, and its doubt as a share of the site's power.
+
+    The reserve is of `mw`, or of that share of the offer.
+    """
     corners = (FALL_S, 50), (FALL_S + 0.1, 49.6), (FALL_S + 1, 49.6), (FALL_S + 1.1, 50)
     jobs = (JobGroup("work", 20, pause="default"),)
     live = LiveSite(jobs=jobs, grid=GridSettings(frequency=corners))
@@ -33,19 +36,25 @@ def fired(deadline_s, down_s, event_mw=0.0, mw=MW, of_offer=None):
     live.wait(deadline_s + HOLD_S + 10)
     trace = live.ask(api.GetTrace("r.1"))
     assert live.window_mw(trace.event.due, trace.event.end).max() < before_mw - 0.95 * mw
-    return trace, before_mw
+    return trace, live.leader.ledger.state.events["r.1"].doubt_w / 1e6 / before_mw
 
 
 @pytest.mark.parametrize(
     ("deadline_s", "down_s", "event_mw"), [(1, 3, 0), (10, 14, 0), (10, 3, 0.01)]
 )
 def test_jobs_that_ran_throughout_add_no_doubt_for_their_slices(deadline_s, down_s, event_mw):
-    trace, before_mw = fired(deadline_s, down_s, event_mw)
+    trace, doubt = fired(deadline_s, down_s, event_mw)
     event = trace.event
-    assert MW <= event.baseline_mw - event.target_mw < MW + (FRESH_ERROR + 0.01) * before_mw
+    assert event.baseline_mw - event.target_mw == pytest.approx(MW)
+    assert 0 <= doubt < FRESH_ERROR + 0.01
     assert trace.figures.delivery >= 1
     assert event.verdict in ("kept", "unknown")
     assert "too_little_load" not in [each.reason for each in event.evidence]
+
+
+def test_a_firing_beside_a_sliced_event_is_reported_as_owing_what_was_sold():
+    trace, _ = fired(10, 3, event_mw=0.04, mw=0.008)
+    assert trace.figures.counted_from_mw - trace.figures.owed_mw == pytest.approx(0.008)
 
 
 def test_doubt_about_the_baseline_is_no_lack_of_load():

@@ -45,6 +45,10 @@ class FiringTargets:
         past = [Step(min(until, since), w) for begin, until, w in old.spans() if begin < since]
         return self._with_targets(old, past, owed_w) if moved else None
 
+    def margin_w(self, event: EventRecord) -> float:
+        """The doubt of its baseline, where the log's format has no other place for that."""
+        return self.firing.doubt_w - event.doubt_w
+
     def _owed_w(
         self, event: EventRecord, since: datetime, *more: datetime
     ) -> dict[datetime, float]:
@@ -57,7 +61,7 @@ class FiringTargets:
     def _target_w(self, event: EventRecord, at: datetime) -> float:
         if at < self.firing.shares[0][0] + (event.due - event.start):
             return event.baseline_w
-        own_w = self.reserve.owed_at_w(self.firing, at) + self.firing.doubt_w
+        own_w = self.reserve.owed_at_w(self.firing, at) + self.margin_w(event)
         return max(self._level_w(event, at) - max(own_w, LEAST_W), LEAST_W)
 
     def _level_w(self, event: EventRecord, at: datetime) -> float:
@@ -70,7 +74,7 @@ class FiringTargets:
         steps = [*past, *map(Step, [*edges, last][1:], each_w)]
         next_w = [*(step.owed_w for step in steps), last_w][1:]
         steps = [step for step, then_w in zip(steps, next_w, strict=True) if step.owed_w != then_w]
-        own_w = self.firing.share * self.reserve.request.mw * 1e6 + self.firing.doubt_w
+        own_w = self.firing.share * self.reserve.request.mw * 1e6 + self.margin_w(event)
         return replace(
             event,
             request=replace(event.request, drop_mw=max(own_w, LEAST_W) / 1e6),

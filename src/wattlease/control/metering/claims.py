@@ -12,8 +12,8 @@ from wattlease.control.arrays import Floats
 from wattlease.control.metering.history import History, Second
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.figures import counted_from_w
-from wattlease.ledger.overlaps import shared_at
-from wattlease.ledger.programmes import claiming_order, sold_w
+from wattlease.ledger.overlaps import DropClaim, credited
+from wattlease.ledger.programmes import programme_of, sold_drops, sold_w
 from wattlease.ledger.records import EventRecord
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
@@ -27,7 +27,11 @@ class _ClaimedPart(NamedTuple):
     until_s: float
     scope: int
     from_w: float
+    free_w: float
+    """What the scope drew with nothing held down. Only a firing may count from less."""
     owed_drop_w: float
+    own_from_w: float
+    """Of a firing: the level from which its own share counts. Otherwise infinite."""
 
 
 @dataclass(eq=False)
@@ -67,31 +71,40 @@ class Claims:
 
     def _share(self, second: Second) -> dict[str, float]:
         """Each event's mean over those moments of the second at which its window is open."""
-        since_s, until_s, scope, from_w, owed_drop_w = self._parts.T
+        since_s, until_s, scope, from_w, free_w, owed_drop_w, own_from_w = self._parts.T
         at_s = second.calendar_s + MOMENTS_S[:, None]
-        drop_w = from_w - np.array(second.power_w)[scope.astype(int)]
+        power_w = np.array(second.power_w)[scope.astype(int)]
+        figures_w = np.transpose([free_w - power_w, owed_drop_w, own_from_w - power_w])
         sums_w: defaultdict[str, float] = defaultdict(float)
         moments: defaultdict[str, int] = defaultdict(int)
         for inside, alike in groupby((since_s <= at_s) & (at_s < until_s), np.ndarray.tobytes):
             rows, count = np.flatnonzero(np.frombuffer(inside, bool)), len(list(alike))
-            rows = rows[claiming_order([self._owners[row] for row in rows.tolist()])]
-            requests = [self._owners[row].request for row in rows.tolist()]
-            halls = [request.hall for request in requests]
-            shares_w = shared_at(halls, drop_w[rows].tolist(), owed_drop_w[rows].tolist())
-            for request, share_w in zip(requests, shares_w, strict=True):
-                sums_w[request.id] += share_w * count
-                moments[request.id] += count
+            events = [self._owners[row] for row in rows.tolist()]
+            claims = list(map(_claim, events, figures_w[rows].tolist()))
+            shares_w = np.maximum((from_w - power_w)[rows] - credited(claims), 0)
+            for event, share_w in zip(events, shares_w.tolist(), strict=True):
+                sums_w[event.request.id] += share_w * count
+                moments[event.request.id] += count
         return {name: sum_w / moments[name] for name, sum_w in sums_w.items() if sum_w}
 
     def _split(self, event: EventRecord) -> list[_ClaimedPart]:
         scope, from_w = self.inventory.scope(event.request.hall), counted_from_w(event)
-        most_w = sold_w(event) if event.stacked_w else np.inf
-        return [
-            _ClaimedPart(
-                since.timestamp(), until.timestamp(), scope, from_w, min(from_w - owed_w, most_w)
-            )
-            for since, until, owed_w in event.spans()
-        ]
+        free_w, parts = from_w, []
+        if event.reserve:
+            free_w = max(from_w, self.history.baseline_w(scope, event.start.timestamp()) or 0.0)
+        own_w = {drop.since: drop.drop_w for drop in sold_drops(event)}
+        for since, until, owed_w in event.spans():
+            drop_w = min(own_w.get(since, np.inf), from_w - owed_w)
+            own_from_w = owed_w + drop_w if event.reserve else np.inf
+            times_s = since.timestamp(), until.timestamp()
+            parts.append(_ClaimedPart(*times_s, scope, from_w, free_w, drop_w, own_from_w))
+        return parts
+
+
+def _claim(event: EventRecord, figures_w: list[float]) -> DropClaim:
+    drop_w, owed_w, most_w = figures_w
+    programme = programme_of(event) if sold_w(event) else None
+    return DropClaim(event.request.hall, drop_w, owed_w, programme, most_w)
 
 
 def _version(event: EventRecord) -> Hashable:

@@ -41,11 +41,11 @@ class StartLoads:
         periods = self.baselines.history.baseline_periods(scope, event.start.timestamp())
         stale = bool(periods) and (event.start - periods[0].since).total_seconds() >= FRESH_S
         if event.request.drop_mw or not (stale or event.request.rack):
-            return StartLoad(event.start, periods)
+            return StartLoad(event.start, periods, counts_a_rise=True)
         if (left_w := self._noted_w.get((event.request.id, event.start))) is None:
             return None
-        read_w = mean_mw(periods) * 1e6 if periods else event.baseline_w
-        return StartLoad(event.start, periods, left_w if left_w < read_w * (1 - EXACT) else None)
+        is_news = not periods or left_w < mean_mw(periods) * 1e6 * (1 - EXACT)
+        return StartLoad(event.start, periods, left_w if is_news else None, counts_a_rise=True)
 
     def _load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         if snapshot.inventory.scopes.is_rack(scope):

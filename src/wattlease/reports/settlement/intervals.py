@@ -101,10 +101,13 @@ class IntervalSettler:
             unadjusted_mw = self._baselines.unadjusted_mw(like, start_s)
             baseline_mw = unadjusted_mw * like.ratio + like.added_mw
         metered_mw = load.mean_mw(start_s)
-        owed_mwh, all_mwh = owed_energy(asked, start_s, start_s + load.step_s, baseline_mw)
-        our_share = owed_mwh / all_mwh if all_mwh else 1.0
-        delivered_mwh = (baseline_mw - metered_mw) * load.step_s / 3600 * our_share
+        end_s = start_s + load.step_s
+        owed_mwh, all_mwh, our_share = owed_energy(asked, start_s, end_s, baseline_mw)
+        fall_mwh = (baseline_mw - metered_mw) * load.step_s / 3600
+        delivered_mwh = fall_mwh * our_share
         given_mwh = max(delivered_mwh, 0.0)
+        # A fall that meets every contract leaves none short, though only one pays for each part.
+        met_mwh = max(fall_mwh, 0.0) * (owed_mwh / all_mwh if all_mwh else 1.0)
         required_mwh = owed_mwh * (1 - self._contract.penalties.tolerance_share)
         return SettledInterval(
             start=load.local(start_s),
@@ -115,7 +118,7 @@ class IntervalSettler:
             owed_mwh=owed_mwh,
             delivered_mwh=delivered_mwh,
             paid_mwh=min(given_mwh, owed_mwh * self._contract.prices.paid_up_to_share),
-            shortfall_mwh=max(0.0, round(required_mwh - given_mwh, 12)),
+            shortfall_mwh=max(0.0, round(required_mwh - met_mwh, 12)),
         )
 
 

@@ -24,8 +24,11 @@ class Obligation(NamedTuple):
 
 class OwedEnergy(NamedTuple):
     ours_mwh: float
-    """To this contract."""
+    """To this contract, whatever others are owed."""
     all_mwh: float
+    """The least that meets every contract. One fall can meet both a limit and another's drop."""
+    our_share: float
+    """Of what is delivered, the part that this contract pays for."""
 
 
 def covers_reserve(contract: Contract, name: str) -> bool:
@@ -54,13 +57,15 @@ def owed_energy(
 ) -> OwedEnergy:
     changes_s = (at_s for each in asked for at_s in (each.since_s, each.until_s))
     edges_s = sorted({since_s, until_s, *(x for x in changes_s if since_s < x < until_s)})
-    ours_mwh = all_mwh = 0.0
+    ours_mwh = all_mwh = shared_mwh = 0.0
     for start_s, end_s in pairwise(edges_s):
         in_force = [each for each in asked if each.since_s <= start_s < each.until_s]
         owed_mwh = _drop_mw(in_force, baseline_mw) * (end_s - start_s) / 3600
         all_mwh += owed_mwh
-        ours_mwh += owed_mwh * _our_share(in_force, baseline_mw)
-    return OwedEnergy(ours_mwh, all_mwh)
+        shared_mwh += owed_mwh * _our_share(in_force, baseline_mw)
+        ours = [each for each in in_force if each.is_ours]
+        ours_mwh += _drop_mw(ours, baseline_mw) * (end_s - start_s) / 3600
+    return OwedEnergy(ours_mwh, all_mwh, shared_mwh / all_mwh if all_mwh else 1.0)
 
 
 def _our_share(in_force: Sequence[Obligation], baseline_mw: float) -> float:

@@ -1,0 +1,27 @@
+# A firing and a drop sold the same power, and firings answered for each other
+
+**Found by** model testers, on real daemons, with no fault.
+
+**How it showed.**
+
+- A reserve of 100 kW fired 3 s before a booked drop of 100 kW. The site gave 103 kW, and both read `kept`. The same happened to a drop with no programme that was accepted during a firing, and settlement then fined it.
+- A reserve that was due in 10 minutes was shed within 0.5 s, because another was firing. If jobs stop slowly, or the second found too little load, the first read `missed`.
+- Firings of 60 and 120 kW were each stated to owe 182 kW, and one of 80 kW alone to owe 87.
+
+**Cause.** A firing had one number, which was its own share, its baseline's doubt, and all of every other firing from the moment of its call. Drops were not in it at all.
+
+**Fix.** A firing's target is now a function of time (`control/events/beneath.py`, `firing_targets.py`): its own share, off whatever has been sold beneath it and is not in its baseline. Of two firings, the one that falls due later is on top.
+The doubt has its own field from format 6, and deepens only the aim. The later targets are armed in the relays like any booked window.
+
+**Tests.** `tests/control/events/test_firings_add_up.py`, `tests/control/metering/test_credits.py` and `tests/control/events/test_firing_in_an_outage.py`.
+
+**Cost.** The site now sheds the sum, which it had sold. A reserve needs its room for as long as a firing may be held, and not only in its period.
+
+**What was rejected.**
+
+| option | why not |
+| --- | --- |
+| Deepen the drop | Its target was promised at acceptance, and never moves. |
+| Stack every new drop on a firing, as named ones are | It does nothing for a drop that was booked first, and a drop of four hours would stay on top of a firing of 30 s. |
+| Let every firing owe only its own, and put the sum in the aim | Both could then read `kept` with only the larger delivered. Some verdict has to be about the sum. |
+| Put the later *call* on top | A quick firing's verdict would then hang on a slow reserve's shed, which is the second bug again. |
