@@ -17,7 +17,7 @@ SERVERS = 10
 LOAD_MW, PEAK_MW = SERVERS * 6500 / 1e6, SERVERS * 7400 / 1e6
 
 
-def site(weight, servers):
+def site(weight, servers, **jobs):
     return Scenario(
         name="site",
         seed=1,
@@ -25,14 +25,18 @@ def site(weight, servers):
         server_types=(ServerGroup("gpu", servers, idle_w=1150, min_cap_w=4650, peak_w=7400),),
         site=SiteLayout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=1e-12),
         workloads=(JobProfile("work", "gpu", 6500, slowdown=0.5),),
-        jobs=(JobGroup("work", servers, weight=weight),),
+        jobs=(JobGroup("work", servers, weight=weight, **jobs),),
     )
 
 
 class LiveFleet:
-    def __init__(self, weights=(1, 1, 1), parts=PRODUCTION, replica=FleetReplica, sizes=None):
+    def __init__(
+        self, weights=(1, 1, 1), parts=PRODUCTION, replica=FleetReplica, sizes=None, **jobs
+    ):
         sizes = sizes or [SERVERS] * len(weights)
-        sites = tuple(ScenarioSite(site(*each), 80) for each in zip(weights, sizes, strict=True))
+        sites = tuple(
+            ScenarioSite(site(*each, **jobs), 80) for each in zip(weights, sizes, strict=True)
+        )
         plan = FleetPlan(FleetScenario("test", 1, 1, sites))
         self.run = run = FleetRun(plan, parts, replica=replica)
         self.world, self.fleet, self.sites = run.world, run.fleet, run.sites

@@ -56,6 +56,18 @@ def test_a_site_that_is_out_of_reach_gives_it_a_range():
     assert_inside(true_mw(fleet), fleet.accepted(drop_mw=0.02))
 
 
+def test_load_that_had_ended_unseen_is_no_share_when_its_site_comes_back():
+    fleet = LiveFleet()
+    fleet.cut(0)
+    end_last_jobs(fleet, 6)
+    fleet.wait(20)
+    before_mw, answer = true_mw(fleet), fleet.accepted(drop_mw=0.025, hold_s=60)
+    fleet.wait(15)
+    fleet.heal()
+    fleet.wait(fleet.seconds(answer.end) - fleet.world.t_s)
+    assert before_mw - true_mw(fleet) >= 0.025
+
+
 def test_a_restored_site_does_not_take_its_share_for_its_baseline():
     fleet = LiveFleet()
     restored_while_cut_off(fleet)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
+from wattlease.ledger.figures import BASELINE_ERROR
 from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.shares import (
     MOST_SKEW_S,
@@ -119,6 +120,11 @@ class SiteContact:
 
     def takes_shares(self, now: LeaseTime) -> bool:
         return self.in_reach(now) and self.tied and self.fault is None
+
+    def has_less_than(self, load_w: float) -> bool:
+        """Whether its load is under this, by more than two baselines of one load differ."""
+        facts = self.facts
+        return bool(facts and facts.baseline_w - facts.fallen_w < load_w * (1 - BASELINE_ERROR))
 
     def hear_outlook(self, outlook: SiteOutlook, sent_s: float, received_s: float) -> bool:
         """False if a newer one has overtaken it."""

@@ -286,6 +286,9 @@ class ShareTalks:
             return None
         if self.event in contact.shares and contact.shares[self.event].withdrawn:
             return None
+        # Its load may have gone before the drop was asked for, and would then pass for a share.
+        if contact.has_less_than(self.stakes[site].unseen_w):
+            return None
         return None if self._keeper.is_from_lost_log(self.event, contact) else contact
 
     def _down_to(self, floor_w: float, contact: SiteContact, now: LeaseTime) -> Bid:

@@ -73,7 +73,12 @@ class FleetOffers:
         check_baseline(baseline_w, sum(it.peak_w for it in facts.values()), "fleet")
         check_length(request)
         check_times(event, calendar, now - self._sites.since)
-        return event, {site: Stake(it.baseline_w, it.peak_w) for site, it in facts.items()}
+        stakes, counts_on_loads = {}, bool(request.drop_mw and not request.baseline_mw)
+        for site, it in facts.items():
+            unseen = counts_on_loads and not contacts[site].in_reach(now)
+            unseen_w = (it.baseline_w - it.fallen_w) * unseen
+            stakes[site] = Stake(it.baseline_w, it.peak_w, unseen_w=unseen_w)
+        return event, stakes
 
     def refusal(self, event: EventRecord, stakes: Split, now: LeaseTime) -> str | None:
         """Why an event that has just been drafted cannot count a drop from its baseline."""

@@ -2,7 +2,10 @@
 
 from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import groupby
 from math import ceil, floor
+from operator import itemgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +18,7 @@ from wattlease.fleet.sites import Sites
 from wattlease.fleet.state import Split, Stake
 from wattlease.judging.judge import Judge
 from wattlease.judging.sums import summed_points
+from wattlease.ledger.arithmetic import Floats
 from wattlease.ledger.entries import EventWatched
 from wattlease.ledger.records import EventRecord, Point
 from wattlease.model import api, views
@@ -45,6 +49,15 @@ class _SiteSeconds:
     runs: list[SecondsRun] = field(default_factory=list)
     complete_at_s: float = 0.0
     """When it last said that none would follow. A hold that is made later starts them again."""
+    sold_w: list[tuple[float, float]] = field(default_factory=list)
+    """As in `ShareSeconds`."""
+
+    def hear_sales(self, since_s: float, sold_w: list[tuple[float, float]]) -> None:
+        """An answer is whole only from the second that was asked for."""
+        at_first_w = float(_stepped_w(sold_w, np.array([since_s]))[0])
+        earlier = (it for it in self.sold_w if it[0] < since_s)
+        steps = [*earlier, (since_s, at_first_w), *(it for it in sold_w if it[0] > since_s)]
+        self.sold_w = [next(alike) for _, alike in groupby(steps, key=itemgetter(1))]
 
     def hear(self, asked_s: float, page: EventSeconds) -> None:
         self.runs += [run for run in page.runs if run.first_s + run.count > self.next_s]
@@ -77,14 +90,16 @@ class FleetRecorder:
         self._summings: dict[str, _Summing] = {}
         self.recent: deque[views.Sample] = deque(maxlen=KEPT_SAMPLES)
         """One a second, from the sites' outlooks. No verdict rests on these."""
+        self._recent_w: deque[dict[str, float]] = deque(maxlen=KEPT_SAMPLES)
+        """Each site's part of those."""
         self._sampled_at = LONG_AGO
 
     def sample(self, now: LeaseTime) -> views.Sample:
-        """A site that is out of reach counts as it was last heard, and as estimated."""
+        """A site that is out of reach counts as estimated."""
         power_w = estimated_w = work = done = 0.0
         for contact in self._sites.contacts.values():
             outlook = contact.outlook
-            site_w = outlook.power_w if outlook else self._unheard_w(contact, now)
+            site_w = self.likely_w(contact, now)
             power_w += site_w
             estimated_w += outlook.estimated_w if outlook and contact.in_reach(now) else site_w
             if outlook:
@@ -99,17 +114,23 @@ class FleetRecorder:
             done / work if work else 1.0,
         )
 
-    def _unheard_w(self, contact: SiteContact, now: LeaseTime) -> float:
-        """For a site that this leader has never heard: its baseline, or a limit that it holds."""
-        calendar_s = self._clock.seconds(now)
+    def likely_w(self, contact: SiteContact, now: LeaseTime) -> float:
+        """A site that is out of reach draws its load, or the lowest limit that it still holds."""
+        outlook, facts, calendar_s = contact.outlook, contact.facts, self._clock.seconds(now)
+        if outlook and contact.in_reach(now):
+            return outlook.power_w
         by_event = self._ledger.unended_holds(contact.name, calendar_s).values()
-        limits_w = (it.limit_w for holds in by_event for it in holds if it.due_s <= calendar_s)
-        return min([contact.facts.baseline_w if contact.facts else 0.0, *limits_w])
+        limits_w = [it.limit_w for holds in by_event for it in holds if it.due_s <= calendar_s]
+        if outlook and outlook.own_limit and calendar_s < outlook.own_limit[1]:
+            limits_w.append(outlook.own_limit[0])
+        return min([facts.baseline_w - facts.fallen_w if facts else 0.0, *limits_w])
 
     def tick(self, now: LeaseTime) -> None:
         if floor(now) > self._sampled_at:
             self._sampled_at = floor(now)
             self.recent.append(self.sample(now))
+            contacts = self._sites.contacts
+            self._recent_w.append({name: self.likely_w(it, now) for name, it in contacts.items()})
         calendar_s, events = self._clock.seconds(now), self._ledger.events.open
         begun = [
             name for name, it in events.items() if it.cancelled_at or _first_s(it) < calendar_s
@@ -159,6 +180,7 @@ class FleetRecorder:
         seconds, loads, is_skewed = summing.sites[site], summing.loads, contact.is_skewed
 
         def heard(page: ShareSeconds, _: LeaseTime) -> None:
+            seconds.hear_sales(request.since_s, page.sold_w)
             seconds.hear(asked_s, page.without_bounds() if is_skewed else page)
             if page.start_load_w is not None:
                 loads.logged_w[site] = page.start_load_w
@@ -207,17 +229,17 @@ class FleetRecorder:
     def _points(
         self, event: EventRecord, split: Split, summing: _Summing, until_s: int
     ) -> list[Point]:
-        runs = [
-            summing.sites[site].runs or [self._guess(site, stake, until_s)]
-            for site, stake in split.items()
-        ]
+        at_s = np.arange(summing.next_s + SAMPLE_S / 2, until_s, dtype=np.float64)
+        runs = [summing.sites[site].runs or self._guess(site, split[site], at_s) for site in split]
         peaks_w = [self._peak_w(site, stake) for site, stake in split.items()]
         points = summed_points(runs, event.origin, summing.next_s, until_s, peaks_w)
         offsets_s = [event.offset_s(sample.at) for sample in self.recent]
         shares = np.interp(
             [it.offset_s for it in points], offsets_s, [it.work_share for it in self.recent]
         )
-        others_w = shared_w(event, points, self._ledger.state.events.values())
+        sold_w = sum((_stepped_w(it.sold_w, at_s) for it in summing.sites.values()), 0 * at_s)
+        beyond_w = partial(self._beyond_w, split, at_s)
+        others_w = shared_w(event, points, sold_w, self._ledger.state.events.values(), beyond_w)
         return [
             replace(point, work_share=float(share), shared_w=float(other_w))
             for point, share, other_w in zip(points, shares, others_w, strict=True)
@@ -227,11 +249,31 @@ class FleetRecorder:
         contact = self._sites.contacts.get(site)
         return max(stake.peak_w, contact.facts.peak_w if contact and contact.facts else 0.0)
 
-    def _guess(self, site: str, stake: Stake, at_s: int) -> SecondsRun:
-        """For a site that has sent no seconds. It bounds nothing."""
-        contact = self._sites.contacts.get(site)
-        likely_w = contact.outlook.power_w if contact and contact.outlook else stake.baseline_w
-        return SecondsRun(at_s, 1, 0.0, likely_w, None)
+    def _guess(self, site: str, stake: Stake, at_s: Floats) -> list[SecondsRun]:
+        """For a site that has sent no seconds. They bound nothing."""
+        pairs = zip(at_s.tolist(), self._polled_w(site, stake, at_s).tolist(), strict=True)
+        return [SecondsRun(floor(each_s), 1, 0.0, likely_w, None) for each_s, likely_w in pairs]
+
+    def _polled_w(self, site: str, stake: Stake, at_s: Floats) -> Floats:
+        """Its likely power at these Unix times. The nearest poll stands for any that lack."""
+        polled_w = [each_w.get(site, stake.baseline_w) for each_w in self._recent_w]
+        likely_w: Floats = np.interp(at_s, [it.at.timestamp() for it in self.recent], polled_w)
+        return likely_w
+
+    def _beyond_w(self, split: Split, at_s: Floats, other: EventRecord) -> Floats:
+        """How much more another event's sites draw than these. Some may have joined or left."""
+        its, beyond_w = self._ledger.state.splits.get(other.request.id, split), np.zeros(len(at_s))
+        for site, stake in (its | split).items():
+            if sign := (site in its) - (site in split):
+                beyond_w += sign * self._polled_w(site, stake, at_s)
+        return beyond_w
+
+
+def _stepped_w(steps: list[tuple[float, float]], at_s: Floats) -> Floats:
+    """At each of these times, the watts of the last step before it, or 0."""
+    places = np.searchsorted([since_s for since_s, _ in steps], at_s, side="right")
+    stepped_w: Floats = np.array([0.0, *(each_w for _, each_w in steps)])[places]
+    return stepped_w
 
 
 def _first_s(event: EventRecord) -> int:

@@ -1,6 +1,6 @@
 """What a fleet's event may claim: the load that it counts from, less what other events claim."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -49,10 +49,21 @@ class LoadsAtStart:
         return StartLoad(self.start, [period], counts_a_rise=True)
 
 
-def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventRecord]) -> Floats:
-    """By point: the part of the drop that others claim. `events` is in order of acceptance."""
+def shared_w(
+    event: EventRecord,
+    points: list[Point],
+    sold_w: Floats,
+    events: Iterable[EventRecord],
+    beyond_w: Callable[[EventRecord], Floats],
+) -> Floats:
+    """By point: the part of the drop that others claim.
+
+    The sites' own buyers claim `sold_w` first. `events` is in order of acceptance, and `beyond_w`
+    says how much more power the sites of each draw than those of this one.
+    """
     at_s = np.array([point.offset_s for point in points]) + event.origin.timestamp()
     power_w = np.array([point.power_w for point in points])
+    first_w: Floats = np.clip(counted_from_w(event) - power_w, 0, sold_w)
     traced = (it for it in events if points and it.target_w and (it.has_trace or not it.closed))
     present = {
         it.request.id: it
@@ -60,12 +71,12 @@ def shared_w(event: EventRecord, points: list[Point], events: Iterable[EventReco
         if it.due.timestamp() <= at_s[-1] and at_s[0] <= it.end.timestamp()
     }
     if len(present) < 2 or event.request.id not in present:
-        return np.zeros(len(points))
+        return first_w
     for _, until, _ in event.spans():
         # A point at a span's very end counts toward that span, so it is shared as just before.
         at_s[np.abs(at_s - until.timestamp()) < 1e-6] -= 1e-5
-    claimants = [_claimant(it, at_s, power_w) for it in present.values()]
-    return shared(claimants)[list(present).index(event.request.id)]
+    claimants = [_claimant(it, at_s, power_w + first_w + beyond_w(it)) for it in present.values()]
+    return first_w + shared(claimants)[list(present).index(event.request.id)]
 
 
 def _claimant(event: EventRecord, at_s: Floats, power_w: Floats) -> Claimant:

@@ -99,7 +99,8 @@ def site_view(name: str, leader: FleetLeader, now: LeaseTime) -> SiteView:
     if facts and (outlook := contact.outlook):
         floor_w = contact.hinted_floor(TYPICAL_DEADLINE_S, now).floor_w
         view.firm_mw = max(facts.baseline_w - facts.fallen_w - floor_w, 0.0) / 1e6
-        view.power_mw, view.work_share = outlook.power_w / 1e6, outlook.work_share
+        view.power_mw = leader.recorder.likely_w(contact, now) / 1e6
+        view.work_share = outlook.work_share
         view.servers = sum(astuple(outlook.servers))
     return view
 

@@ -46,10 +46,14 @@ def programme_of(event: EventRecord) -> str:
     return FIRINGS if event.reserve else composed(event.request.programme or UNNAMED)
 
 
+def _is_share(request: EventRequest) -> bool:
+    return request.id.startswith(HOLD_PREFIX) and bool(request.limit_mw)
+
+
 def sold_w(event: EventRecord) -> float:
     """The drop that its own buyer is owed. A limit sells none, unless it is a fleet's share."""
-    if event.request.id.startswith(HOLD_PREFIX) and event.request.limit_mw:
-        return max(event.baseline_w - (event.fallen_w or 0.0) - event.owed_w, 0.0)
+    if _is_share(event.request):
+        return max(event.baseline_w - (event.fallen_w or 0.0) - event.stacked_w - event.owed_w, 0.0)
     return (event.request.drop_mw or 0.0) * 1e6
 
 
@@ -98,8 +102,9 @@ class OtherProgrammes:
         )
 
     def stack(self, event: EventRecord) -> None:
-        """Give a new event its target. Limits never add up."""
-        event.stacked_w = self.most_w(event.due, event.end) if event.request.drop_mw else 0.0
+        """Give a new event its target. No limit adds up, unless it is a fleet's share."""
+        adds_up = event.request.drop_mw or _is_share(event.request)
+        event.stacked_w = self.most_w(event.due, event.end) if adds_up else 0.0
         event.target_w = event.request.target_w(event.baseline_w) - event.stacked_w
 
     def after_amendment_w(self, old: EventRecord, new: EventRecord, now: datetime) -> float:
@@ -113,6 +118,16 @@ class OtherProgrammes:
         if new.due != old.due or sold_w(new) > sold_w(old):
             return self.most_w(max(new.due, now), new.end)
         return max(old.stacked_w, self.most_w(old.end, new.end))
+
+
+def sold_beside_shares(events: Iterable[EventRecord]) -> list[tuple[datetime, float]]:
+    """From each time on: what a site owes to named programmes and to reserves, together."""
+    drops = [x for event in events if programme_of(event) != UNNAMED for x in sold_drops(event)]
+    for place, drop in enumerate(drops):
+        if drop.programme == FIRINGS:  # Firings add to each other too.
+            drops[place] = drop._replace(programme=FIRINGS + drop.event)
+    edges = sorted({at for drop in drops for at in (drop.since, drop.until)})
+    return [(at, together_w(x for x in drops if x.since <= at < x.until)) for at in edges]
 
 
 def together_w(drops: Iterable[SoldDrop]) -> float:

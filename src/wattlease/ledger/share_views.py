@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from wattlease.ledger.figures import start_load_w
+from wattlease.ledger.programmes import sold_beside_shares
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
 from wattlease.ledger.shares import ShareRecord
@@ -54,7 +55,10 @@ def share_seconds(state: State, request: GetShareSeconds) -> ShareSeconds:
     page = _joined_seconds(holds, state.fleet.era.mistimed, request.since_s)
     loads_w = (start_load_w(it) for it in holds if it.start.timestamp() >= request.starts_from_s)
     load_w = next((each_w for each_w in loads_w if each_w is not None), None)
-    return ShareSeconds(page.runs, page.next_s, page.complete, load_w)
+    traced = (it for it in state.events.values() if it.has_trace)
+    sold = sold_beside_shares(it for it in traced if it.end.timestamp() > request.since_s)
+    sold_w = [(at.timestamp(), each_w) for at, each_w in sold]
+    return ShareSeconds(page.runs, page.next_s, page.complete, load_w, sold_w)
 
 
 def _joined_seconds(holds: list[EventRecord], mistimed: list[str], since_s: int) -> EventSeconds:

@@ -51,6 +51,8 @@ class ShareSeconds(EventSeconds, frozen=True):
 
     start_load_w: Watts | None = None
     """The site's baseline as the share began, once it has logged that."""
+    sold_w: list[tuple[float, Watts]] = []
+    """From each Unix time on: the drop that the site has sold to its own other buyers."""
 
 
 class SiteFacts(Struct, frozen=True):
@@ -78,7 +80,7 @@ class SiteTerms(Struct, frozen=True):
     lead_s: float
     """It sheds at once for a hold that is due within this time, and confirms before it answers."""
     work: float
-    """Its rate of work with nothing held back: the sum of its running servers' weights."""
+    """Its rate of work with nothing held back: the sum of its jobs' servers' weights."""
 
 
 class SiteOutlook(Struct, frozen=True):

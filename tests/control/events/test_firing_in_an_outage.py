@@ -57,6 +57,7 @@ def test_a_firing_beside_a_sliced_event_is_reported_as_owing_what_was_sold():
     assert trace.figures.counted_from_mw - trace.figures.owed_mw == pytest.approx(0.008)
 
 
-def test_doubt_about_the_baseline_is_no_lack_of_load():
-    trace, _ = fired(10, 3, of_offer=0.96)
+@pytest.mark.parametrize("of_offer", [0.96, 0.99])
+def test_doubt_about_the_baseline_is_no_lack_of_load(of_offer):
+    trace, _ = fired(10, 3, of_offer=of_offer)
     assert "too_little_load" not in [each.reason for each in trace.event.evidence]

@@ -48,6 +48,11 @@ class Throughput:
         self._away = {job.number: job for job in self.allocations.waiting.values() if job.token}
         """Jobs that have run and are waiting to run again."""
 
+    @property
+    def waiting_work(self) -> float:
+        """The rate of work of the jobs that have run and now wait, if they ran again."""
+        return sum(self.allocations.weight_of(x) * x.spec.servers for x in self._away.values())
+
     def measure(self, snapshot: SiteSnapshot) -> JobProgress:
         allocations, inventory, units = self.allocations, self.inventory, snapshot.units
         heads, of_part = units.parts.heads, units.of_part

@@ -1,6 +1,7 @@
 """What a site could give its fleet, and at what cost."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from itertools import cycle
 from zlib import crc32
 
@@ -9,12 +10,14 @@ import msgspec
 from wattlease.control.arrays import NEVER
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
+from wattlease.control.events.quotes import QUOTED_S
 from wattlease.control.leader import Leader
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.share_views import share_state
 from wattlease.model import api, views
@@ -114,6 +117,11 @@ class Outlooks:
         admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
         drop_w, limited_by = least_offer(each.offer() for each in admissions)
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
+        # A hold goes on top of what named programmes are owed, and is wider than this window.
+        since = event.due - timedelta(seconds=PADDING_S)
+        sold_w = self._named().most_w(since, event.end + timedelta(seconds=PADDING_S + QUOTED_S))
+        drop_w = max(drop_w - sold_w, 0.0)
+        limited_by += f"; other programmes are owed {watts(sold_w)}" * bool(sold_w)
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
         return max(firm, self.operators_floor(window.hold_s), key=lambda quote: quote.floor_w)
 
@@ -135,18 +143,27 @@ class Outlooks:
             planner = Planner(view, view.now + TYPICAL_DEADLINE_S, [WHOLE_SITE])
             safe_s = view.inventory.site.timing.self_cap_s(view.ratings)
             lead_s, work = self._leader.commitments.lead_s, float(view.units.value.sum())
+            work += self._leader.power_recorder.throughput.waiting_work
             self._terms = SiteTerms(
                 [], planner.draw_by_price(PRICES), _safe_w(view), safe_s, lead_s, work
             )
         return msgspec.structs.replace(self._terms, floors=sorted(self._floors.items()))
 
+    def _named(self) -> OtherProgrammes:
+        """The drops that the site has sold to others than its fleet."""
+        hold = api.EventRequest(HOLD_PREFIX, TYPICAL_DEADLINE_S, TYPICAL_HOLD_S, limit_mw=1.0)
+        return OtherProgrammes(hold, self._leader.commitments.events())
+
     def _own_limit(self, now: LeaseTime) -> tuple[float, float] | None:
-        begun = self._leader.commitments.begun(now)
-        own = (it for it in begun if it.scope == WHOLE_SITE and not it.id.startswith(HOLD_PREFIX))
-        return min(
-            ((max(it.target_w, 0.0), self._leader.clock.seconds(it.end)) for it in own),
-            default=None,
-        )
+        """What is sold to a reserve or a named programme saves the fleet nothing."""
+        clock, begun = self._leader.clock, self._leader.commitments.begun(now)
+        own = [it for it in begun if it.scope == WHOLE_SITE and not it.id.startswith(HOLD_PREFIX)]
+        if not (own := [it for it in own if it.slack_w is None]):
+            return None
+        lowest = min(own, key=lambda it: (it.target_w, it.end))
+        event = self._leader.ledger.open_events.get(lowest.id)
+        sold_w = self._named().most_w(event.due, event.end) if event else 0.0
+        return max(lowest.target_w, 0.0) + sold_w, clock.seconds(lowest.end)
 
 
 def _safe_w(view: SiteSnapshot) -> float:

@@ -1,0 +1,92 @@
+"""A fleet gives what it sold, and claims no more, whatever else its sites are doing."""
+
+import pytest
+
+from tests.control.events.test_reserves import terms
+from tests.fleet.live import LOAD_MW, LiveFleet
+from wattlease.model import api
+
+
+def claimed_mw(fleet, name, site=None):
+    figures = fleet.ask(api.GetTrace(name), site=site).figures
+    return figures.delivered_mwh * 3600 / figures.window_s
+
+
+@pytest.mark.parametrize("first", ["site", "fleet"])
+def test_a_sites_named_drop_and_its_share_add_up(first):
+    fleet = LiveFleet((1, 20))
+    own = fleet.request("own", hold_s=70, drop_mw=0.015, programme="local")
+    for asked in sorted(("site", "fleet"), key=lambda each: each != first):
+        if asked == "site":
+            assert fleet.ask(own, site=0).result == "accepted"
+        else:
+            answer = fleet.accepted(drop_mw=0.015, hold_s=60)
+    fleet.assert_kept()
+    fleet.wait(15)
+    given_mw = 2 * LOAD_MW - fleet.power_mw(answer.due, answer.end).mean()
+    assert given_mw >= 0.03
+    assert claimed_mw(fleet, "e") == pytest.approx(given_mw - 0.015, rel=0.05)
+
+
+def test_a_fleet_is_offered_only_what_its_sites_have_not_sold():
+    fleet = LiveFleet((1, 1))
+    whole_mw = fleet.event("all", drop_mw=0.12).feasible_mw
+    own = fleet.request("own", hold_s=70, drop_mw=0.015, programme="local")
+    assert fleet.ask(own, site=0).result == "accepted"
+    fleet.wait(3)
+    rest_mw = fleet.event("rest", drop_mw=0.12).feasible_mw
+    assert whole_mw - rest_mw == pytest.approx(0.015, rel=0.1)
+    fleet.accepted(drop_mw=rest_mw)
+    fleet.assert_kept()
+
+
+def test_a_firing_adds_to_a_share_that_comes_later():
+    fleet = LiveFleet((1, 20), sizes=(20, 10))
+    booking = api.BookReserve(terms(fleet, "r", 0.015, deadline_s=2, hold_s=70))
+    assert fleet.ask(booking, site=0).result == "accepted"
+    fleet.ask(api.CallReserve("r", "call"), site=0)
+    fleet.wait(5)
+    answer = fleet.accepted(drop_mw=0.015, hold_s=40)
+    fleet.assert_kept()
+    given_mw = 3 * LOAD_MW - fleet.power_mw(answer.due, answer.end).mean()
+    assert given_mw >= 0.03
+    assert claimed_mw(fleet, "e") == pytest.approx(given_mw - 0.015, rel=0.05)
+
+
+def test_events_of_different_sites_claim_each_watt_hour_once():
+    fleet = LiveFleet((1, 1))
+    joining = fleet.fleet.leader().core.state.sites["site-1"].credentials
+    fleet.ask(api.LeaveSite("site-1"))
+    fleet.wait(5)
+    first = fleet.accepted("first", notice_s=25, hold_s=30, drop_mw=0.01)
+    fleet.ask(joining)
+    fleet.wait(5)
+    notice_s = fleet.seconds(first.start) - fleet.world.t_s
+    fleet.accepted("second", notice_s=notice_s, hold_s=30, drop_mw=0.015)
+    fleet.assert_kept("second")
+    given_mw = 2 * LOAD_MW - fleet.power_mw(first.due, first.end).mean()
+    both_mw = claimed_mw(fleet, "first") + claimed_mw(fleet, "second")
+    assert both_mw == pytest.approx(given_mw, rel=0.05)
+
+
+def test_a_site_that_was_cut_off_in_its_share_is_back_at_its_load_afterwards():
+    fleet = LiveFleet((1, 20))
+    fleet.accepted("first", 3, 10, drop_mw=0.035)
+    fleet.wait(8)
+    fleet.cut(0)
+    fleet.wait(30)
+    assert fleet.ask(api.GetStatus()).power_mw == pytest.approx(2 * LOAD_MW, rel=0.02)
+    answer = fleet.accepted(drop_mw=0.015)
+    fleet.assert_kept()
+    given_mw = 2 * LOAD_MW - fleet.power_mw(answer.due, answer.end).mean()
+    assert claimed_mw(fleet, "e") == pytest.approx(given_mw, rel=0.05)
+
+
+def test_parked_jobs_have_lost_their_work():
+    fleet = LiveFleet((1, 1), pause="default", checkpoint_gb=1)
+    firm_mw = next(it.firm_mw for it in fleet.ask(api.GetOffer()).firm if it.deadline_s == 60)
+    fleet.accepted(deadline_s=60, drop_mw=0.99 * firm_mw)
+    fleet.wait(72)
+    status, sites = fleet.ask(api.GetStatus()), [fleet.ask(api.GetStatus(), n) for n in (0, 1)]
+    assert status.jobs["parked"]
+    assert status.work_share == pytest.approx(sum(it.work_share for it in sites) / 2, abs=0.02)
