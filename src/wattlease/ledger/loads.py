@@ -8,6 +8,7 @@ from typing import TypeVar
 from msgspec import Struct, field
 
 LOADS_FROM_FORMAT = 5
+OVERHEAD_FROM_FORMAT = 6
 Key = TypeVar("Key")
 
 
@@ -40,9 +41,21 @@ class LoadRows(Struct):
     """By server: load that belongs to no known job."""
 
 
+class LoggedOverhead(Struct, frozen=True):
+    """What the site meter shows beyond the servers, for a leader that cannot read it."""
+
+    most_w: float
+    likely_w: float
+    load_w: float
+    """The servers' power while it was measured."""
+    settings: str
+    """How the meter's readings were scaled."""
+
+
 class LoggedLoads(Struct):
     holds: LoggedHolds = field(default_factory=LoggedHolds)
     rows: LoadRows = field(default_factory=LoadRows)
+    overhead: LoggedOverhead | None = None
 
     def note(self, holds: LoggedHolds | None, changed: LoadRows) -> None:
         self.holds = holds or self.holds

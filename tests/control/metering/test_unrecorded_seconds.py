@@ -5,9 +5,11 @@ import pytest
 from tests.control.live import LiveSite
 from tests.control.metering.test_baseline_range import assert_inside, true_mw
 from tests.control.power.test_booked_drops import restart_controllers
-from wattlease.control.metering.free_spans import BRIDGED_S, FreeSpans
+from wattlease.control.metering.free_spans import FreeSpans
+from wattlease.control.metering.history import History, Second
 from wattlease.ledger.loads import FreeSpan
 from wattlease.model import api
+from wattlease.model.seconds import UNWATCHED_S
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -26,8 +28,8 @@ def lose_all_memory(live):
         ([1] * 4, 4, 6),
         ([1] * 12, 12, 0),
         ([1] * 12, 7, 3),
-        ([1] * 9 + [BRIDGED_S], 12, 0),
-        ([1] * 4 + [8], 12, 8 - BRIDGED_S),
+        ([1] * 7 + [UNWATCHED_S], 12, 0),
+        ([1] * 4 + [8], 12, 8 - UNWATCHED_S),
     ],
 )
 def test_seconds_before_the_record_and_in_long_gaps_are_unrecorded(
@@ -37,6 +39,14 @@ def test_seconds_before_the_record_and_in_long_gaps_are_unrecorded(
     for count, length_s in enumerate(lengths_s, 1):
         spans.append(FreeSpan(sum(lengths_s[:count]), length_s, 1.0, 1.0))
     assert spans.unrecorded_s(before_s) == pytest.approx(unrecorded_s)
+
+
+def test_a_short_gap_lies_anywhere_between_its_two_ends():
+    history = History(0)
+    for at_s, power_w in [*((second, 100.0) for second in range(12)), (15, 80.0)]:
+        history.add(Second(at_s, [power_w], [0.0], 1.0))
+    mean = history.free[-1].mean()
+    assert (mean.power_w - mean.under_w, mean.power_w + mean.over_w) == pytest.approx((92, 100))
 
 
 def test_a_restart_during_the_return_keeps_the_baseline_from_before_the_event():

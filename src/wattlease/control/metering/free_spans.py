@@ -10,14 +10,13 @@ from msgspec.structs import astuple
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.loads import FreeSpan
+from wattlease.model.seconds import UNWATCHED_S
 from wattlease.model.views import Period
 
 KEPT_SPANS, KEPT_S = 1000, 200.0
 SPARE_S = 2.0
 """A request may have been sent this long before a successor takes it."""
 JOINED_S = 0.01
-BRIDGED_S = 3.0
-"""Two readings speak for this much of the time between them, which covers a failover."""
 
 
 class FreeMean(NamedTuple):
@@ -80,11 +79,11 @@ class FreeSpans:
         return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
 
     def unrecorded_s(self, before_s: float = NEVER) -> float:
-        """How many of those ten seconds no reading speaks for."""
+        """How many of those ten seconds no reading speaks for. Its two ends bridge a short gap."""
         left_s, gaps_s = BASELINE_S, 0.0
         for span in reversed(self._spans):
             part_s = min(_part_before_s(span, before_s), left_s)
-            gaps_s += part_s * max(1 - BRIDGED_S / span.length_s, 0.0)
+            gaps_s += part_s * max(1 - UNWATCHED_S / span.length_s, 0.0)
             if (left_s := left_s - part_s) <= 0:
                 break
         return left_s + gaps_s

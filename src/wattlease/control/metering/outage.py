@@ -17,7 +17,7 @@ from wattlease.control.bounds.tallied import (
     slice_variance,
 )
 from wattlease.control.limits import BASELINE_S, lead_s
-from wattlease.control.metering.history import History, Second
+from wattlease.control.metering.history import GAP_S, History, Second
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
@@ -29,8 +29,6 @@ from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
 STEP_S = 0.5
-GAP_S = 2.5
-"""No lease lapses in a shorter gap, so a straight line across it is as good."""
 BLUR_S = 1.5
 """A tally holds readings from this long before its time."""
 

@@ -23,7 +23,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import LoadsNoted
-from wattlease.ledger.loads import LOADS_FROM_FORMAT
+from wattlease.ledger.loads import LOADS_FROM_FORMAT, OVERHEAD_FROM_FORMAT
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -47,6 +47,8 @@ class PowerRecorder:
     now: InitVar[LeaseTime]
 
     def __post_init__(self, now: LeaseTime) -> None:
+        if self.commitments.any_open:  # Nothing new is promised until the meter has been read.
+            self.site_meter.recall(self.ledger.state.loads.overhead)
         self.site_meter.take_over(now)
         self.holds = HallHolds(self.inventory, self.ledger, self.history, self.commitments, now)
         self._sampler = Sampler(
@@ -123,5 +125,8 @@ class PowerRecorder:
         if self.ledger.state.format < LOADS_FROM_FORMAT or "loads" in self.decisions:
             return
         holds, rows = self.holds.unlogged(), self.loads.take_unlogged(now)
-        if holds or rows.jobs_w or rows.strays_w:
-            self.decisions.decide("loads", LoadsNoted(holds, rows))
+        state, overhead = self.ledger.state, None
+        if state.format >= OVERHEAD_FROM_FORMAT:
+            overhead = self.site_meter.unlogged(state.loads.overhead, now)
+        if holds or rows.jobs_w or rows.strays_w or overhead:
+            self.decisions.decide("loads", LoadsNoted(holds, rows, overhead))
