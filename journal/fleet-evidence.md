@@ -81,7 +81,7 @@ In `simulate --fleet --seed 65000116` a site of 8 servers was restored during an
 
 Seed 65000227 is of the same kind. A restored site of 6 servers had 1.7 free seconds, in which a job ended. Its oldest reading stands for the 8.3 s that it lacks, so it stated 39.6 kW, while the seconds that it named had a mean of 36.3 kW. That guess was good: the fleet's baseline was within 0.6% of its true last ten free seconds, and the ended job was taken off as load that had gone. But nothing said that it was a guess.
 
-This is still open. Only the first of these options was tried.
+Only the first of these options was tried.
 
 | option | why not |
 | --- | --- |
@@ -90,7 +90,7 @@ This is still open. Only the first of these options was tried.
 | The site waits for ten free seconds before it takes the share again | It could miss an accepted event |
 | The check allows a short baseline more error | That weakens the promise |
 
-The next thing to try is to give the missing seconds a range, as a silent server's have.
+It was mended by [giving the missing seconds a range](bugs/restart-invents-a-baseline.md), as a silent server's have.
 
 ## A hold that was due 57 ms late
 

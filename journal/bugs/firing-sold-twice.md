@@ -13,6 +13,9 @@
 **Fix.** A firing's target is now a function of time (`control/events/beneath.py`, `firing_targets.py`): its own share, off whatever has been sold beneath it and is not in its baseline. Of two firings, the one that falls due later is on top.
 The doubt has its own field from format 6, and deepens only the aim. The later targets are armed in the relays like any booked window.
 
+One known issue blamed a new leader's floor for a false `too_little_load`. That guess was wrong: the floor had moved by 0.3 kW, and the baseline was 1.6 kW too low.
+Seconds that are rebuilt from tallies held some of the firing's own fall up to 1.8 s before it. They are now left out for 2 s, where read ones are for 0.6 s.
+
 **Tests.** `tests/control/events/test_firings_add_up.py`, `tests/control/metering/test_credits.py` and `tests/control/events/test_firing_in_an_outage.py`.
 
 **Cost.** The site now sheds the sum, which it had sold. A reserve needs its room for as long as a firing may be held, and not only in its period.

@@ -84,8 +84,9 @@ def test_a_site_that_was_cut_off_in_its_share_is_back_at_its_load_afterwards():
 
 def test_parked_jobs_have_lost_their_work():
     fleet = LiveFleet((1, 1), pause="default", checkpoint_gb=1)
-    firm_mw = next(it.firm_mw for it in fleet.ask(api.GetOffer()).firm if it.deadline_s == 60)
-    fleet.accepted(deadline_s=60, drop_mw=0.99 * firm_mw)
+    offer = fleet.ask(api.GetOffer(), site=0)
+    firm_mw = next(it.firm_mw for it in offer.firm if it.deadline_s == 60)
+    fleet.ask(fleet.request(deadline_s=60, drop_mw=0.99 * firm_mw), site=0)
     fleet.wait(72)
     status, sites = fleet.ask(api.GetStatus()), [fleet.ask(api.GetStatus(), n) for n in (0, 1)]
     assert status.jobs["parked"]
