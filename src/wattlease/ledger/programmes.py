@@ -50,6 +50,11 @@ def _is_share(request: EventRequest) -> bool:
     return request.id.startswith(HOLD_PREFIX) and bool(request.limit_mw)
 
 
+def adds_up(request: EventRequest) -> bool:
+    """No limit does, unless it is a fleet's share."""
+    return bool(request.drop_mw) or _is_share(request)
+
+
 def sold_w(event: EventRecord) -> float:
     """The drop that its own buyer is owed. A limit sells none, unless it is a fleet's share."""
     if _is_share(event.request):
@@ -102,9 +107,8 @@ class OtherProgrammes:
         )
 
     def stack(self, event: EventRecord) -> None:
-        """Give a new event its target. No limit adds up, unless it is a fleet's share."""
-        adds_up = event.request.drop_mw or _is_share(event.request)
-        event.stacked_w = self.most_w(event.due, event.end) if adds_up else 0.0
+        """Give a new event its target."""
+        event.stacked_w = self.most_w(event.due, event.end) if adds_up(event.request) else 0.0
         event.target_w = event.request.target_w(event.baseline_w) - event.stacked_w
 
     def after_amendment_w(self, old: EventRecord, new: EventRecord, now: datetime) -> float:

@@ -123,11 +123,11 @@ class PodPass:
         waiting = self._survey(unplaced, busy, now)
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
-        timed = TimedJobs(mirrors.jobs.current(), pods)
+        timed = TimedJobs(mirrors.jobs.current(), pods, waiting)
         unlendable = self._lend(timed, busy, needed is not None, now)
         if needed is None or unlendable is None:
             return
-        holding = any(span.since <= now for span in needed.events)
+        holding = needed.holds_for_event(now)
         with trying("register_jobs", now):
             self._registry.update(
                 lambda known: self._tenants.parts(placed, nodes, unlendable, known, holding, now),

@@ -59,7 +59,7 @@ class HallHolds:
         limited |= covered([*acting, *deep], history)
         # A restored site raises nothing until it has its shares again, and may be holding one.
         limited |= self._commitments.some_unknown
-        begins, was_acting = bool((limited & ~history.held).any()), history.acting
+        begins = bool((limited & ~history.held).any())
         if limited.any():
             self._last_held_token = self._ledger.state.last_token
             self._limited_at[limited] = self._busy_at[limited] = now
@@ -71,10 +71,7 @@ class HallHolds:
         history.held = limited | (
             history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
         )
-        unlogged = not self._commitments.memory.is_logged
-        early = (x for x in acting if now < x.start and x.scope != WHOLE_SITE)
-        history.acting = sorted({(limit.id, limit.revision) for limit in early if unlogged})
-        return begins or history.acting != was_acting
+        return begins
 
     def unlogged(self) -> LoggedHolds | None:
         """The holds as they stand, unless the log has them so."""
@@ -91,10 +88,6 @@ class HallHolds:
     def _take_over(self, now: LeaseTime) -> None:
         history, commitments, state = self._history, self._commitments, self._ledger.state
         logged = state.loads.holds
-        # To let such a hall go would leave the moved jobs out of the load at the event's start.
-        for name, revision in history.acting:
-            if any(limit.revision == revision for limit in commitments.of(name)):
-                commitments.act_for(name)
         # Only a leader raises power, so a logged hold lasts until some leader has seen it end.
         # A controller's own memory can show that. After a restore, the lost entries may have.
         seen_free = history.last_s > _began_s(logged)
