@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.loads import FreeSpan
+from wattlease.model.seconds import UNWATCHED_S
 from wattlease.model.views import Period
 
 KEPT_SPANS, KEPT_S = 1000, 200.0
@@ -76,6 +77,16 @@ class FreeSpans:
             return None
         pairs = zip(sums_j, figures_w, strict=True)
         return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
+
+    def unrecorded_s(self, before_s: float = NEVER) -> float:
+        """How many of those ten seconds no reading speaks for. Its two ends bridge a short gap."""
+        left_s, gaps_s = BASELINE_S, 0.0
+        for span in reversed(self._spans):
+            part_s = min(_part_before_s(span, before_s), left_s)
+            gaps_s += part_s * max(1 - UNWATCHED_S / span.length_s, 0.0)
+            if (left_s := left_s - part_s) <= 0:
+                break
+        return left_s + gaps_s
 
     def periods(self, before_s: float = NEVER) -> list[Period]:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
