@@ -8,6 +8,8 @@
 
 **Fix.** If the replaced history's name lies in the future, every counter jumps from that time, plus the backup's age, which bounds how long that history ran.
 
+The first try measured that lead from the calendar alone. A tester showed that each later override then doubled it, since the log's own counters had it already. It now counts from the backup's own name too.
+
 **Test.** The checks of `slow_clock` in `tests/raft/test_commands.py`.
 
 **Cost.** None.

@@ -142,6 +142,9 @@ def test_restoring_one_backup_twice_reuses_no_number(
     assert raised.roll_call.first_term > after.roll_call.first_term
     assert raised.last_job > after.last_job and raised.last_token > after.last_token
     assert slow_clock.hard_state.epoch > after.history
+    own = replace(backup, stored=slow_clock)
+    overridden = backups.refound(own, member("a"), taken_at, after=raised.history)
+    assert overridden.hard_state.term == slow_clock.hard_state.term + 1
     for wrong in (datetime(1970, 1, 2, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)):
         with pytest.raises(ValueError, match="clock"):
             backups.refound(backup, member("a"), wrong)

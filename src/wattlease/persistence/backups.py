@@ -103,8 +103,9 @@ def refound(
         raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
     ledger, promised = replay(backup.stored, release), backup.stored.hard_state
     age_s, calendar_s = ((now - x).total_seconds() for x in (backup.taken_at, CALENDAR_ZERO))
+    own_s, after_s = ((name >> RANDOM_BITS) / TICKS_PER_S for name in (promised.epoch, after))
     # A history with a name in the future has counters from then, and has run for `age_s` at most.
-    future_s = (after >> RANDOM_BITS) / TICKS_PER_S - calendar_s
+    future_s = after_s - max(calendar_s, own_s + age_s)
     leap_s = future_s + age_s + 1 if future_s > 1 else 0.0
 
     def ahead(known: int, per_s: int) -> int:
