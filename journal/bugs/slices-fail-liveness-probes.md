@@ -13,3 +13,5 @@ Not chosen: lengthening Kubernetes' default of 1 s too. That would begin to slic
 **Test.** `test_a_sliced_pod_gets_all_its_time_to_answer_a_probe` in `tests/adapters/kubernetes/test_pods.py`, and `test_a_new_pod_is_lent_the_time_to_answer_its_probes_unless_one_is_hasty` in `tests/adapters/kubernetes/inside_control_plane.py`, on a real API server.
 
 **Cost.** Each failed try of a hung container takes about four times as long. Pods with probes that were made before the upgrade are only capped until they are annotated.
+
+A tester showed what that means with no upgrade step: a booked reserve gave 2.4 kW of 31.5. Keeping the old rule for pods with no annotation would have spared the step, and kept the bug for every pod that the policy has not seen. The changelog has the step instead.
