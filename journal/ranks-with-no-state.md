@@ -15,6 +15,7 @@ Once a rank has printed a number the doubt is over, since less than its last is 
 
 **A program that was told, and has ended.** There is no waiting here, since to resume it in place is already the wrong step. The rank fails if it was killed or crashed, or if it has left a
 new file that is not kept, such as a draft. A file that every rank writes as it exits, such as timings, is let pass if the ranks that saved left one too and have the same exit code.
+So is one that differs only by its numbers from a file that was there before the order. Without that, a model tester's worker that wrote a frame at each step failed its healthy gang for good.
 
 **What is left.** A rank with state that exits with an error in its first save, before it has written a byte, looks in every way like a worker whose connection was reset. So does one whose
 wrapper hides that it was killed at that point. The manual asks for a `--resume` that fails when it finds no state.

@@ -19,7 +19,7 @@ The last look is made with the processes stopped, and the signal is sent before 
 
 ## What failed
 
-A model tester broke the first version in four ways within a quarter of an hour, on real daemons. Each now has a test.
+A model tester broke the first version in these ways within half an hour, on real daemons. Each now has a test.
 
 | first version | what happened | now |
 | --- | --- | --- |
@@ -27,6 +27,9 @@ A model tester broke the first version in four ways within a quarter of an hour,
 | A launcher's own child needed the handler | `timeout 24h run.sh` signals the whole group, and was never told | A shell under a launcher is looked through |
 | Every signal was sent to stopped processes | SIGCONT discards a pending TSTP, and the save hung | The signals of job control are sent with no stop |
 | One fruitless second trial failed the job | A good program that evaluated for 25 s was never moved again | See below |
+| Any busiest listener that ended was missed, unless a program of the owner's was above it | The first of two parallel tasks ended all saves, and a wrapper in Python still killed its last stage | While others listen, an end matters only if a program with no handler has started since |
+| Any moment with no handler took the job out of offers | Each gap of 3 s between stages brought an unasked save | The gap must outlast `--pause-within` by 3 s |
+| A gang shared one limit on the pause in its dumps | A rank that never dumps was always over it, and was stopped every 40 s | Each rank has its own |
 
 The first version also read the whole process table for each look. On a loaded machine, a rehearsal that was placed between two dumps then met the second, in one run. Looks now follow the kernel's lists of children.
 

@@ -1,5 +1,6 @@
 """An order to save takes neither a job's memory nor its end, and no loss by one is silent."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -92,6 +93,18 @@ def test_one_pause_in_a_programs_steps_does_not_fail_it(yard, hasten, ending):
     eventually(lambda: scan(runner).unmovable, 60)
     runner.save(3, hold=False)
     assert snapshot(runner, 3) and scan(runner).rehearsal == "passed"
+
+
+@pytest.mark.full
+def test_a_rank_that_never_dumps_is_not_tried_again_for_another_that_does(yard, hasten):
+    hasten(MATURE)
+    body = f"rank and save('calm'){DUMPS_UNTIL_CALM}dump()"
+    gang = tell(yard, job(yard, body, check=STEP, servers=2, independent=True))
+    starts(gang[0], 2)
+    gang[0].save(2, hold=False)
+    starts(gang[0], 3)
+    time.sleep(15)
+    assert (scan(gang[1]).rehearsal, scan(gang[1]).unmovable) == ("passed", "")
 
 
 class TestAGangInStep:

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -128,3 +129,26 @@ def test_a_program_behind_a_launcher_and_a_plain_script_is_told(yard):
 def test_a_signal_of_job_control_is_not_lost_to_the_look_for_its_handler(yard):
     body = "signal.signal(signal.SIGTSTP, lambda *_: told.append(1)); wait(); save()"
     assert kept(tell(yard, job(yard, body, signal="TSTP"))) == "saved"
+
+
+def test_a_job_is_still_told_when_the_busier_of_its_two_tasks_has_finished(yard):
+    body = "listen()\nif sys.argv[1:]: sum(range(2 * 10**7)); time.sleep(3)\nelse: wait(); save()"
+    wrapper = "trap 'kill -USR1 $!' USR1; PROGRAM & sleep 1; PROGRAM short; echo over; wait; wait"
+    assert kept(tell(yard, job(yard, body, wrapper), word="over")) == "saved"
+
+
+def test_a_wrapper_in_python_does_not_pass_the_signal_to_a_deaf_last_stage(yard):
+    body = "signal.signal(10, lambda *_: os.kill(stage, 10))"
+    body += f"\nif not (stage := os.fork()): sum(range(2 * 10**7)); {WORKS}; os._exit(0)"
+    body += "\nos.wait(); import subprocess"
+    body += "; stage = subprocess.Popen([sys.executable, __file__, 'last']).pid; os.wait()"
+    runner = launch_rehearsed(yard, job(yard, f"if sys.argv[1:]: {ENDS}; sys.exit()\n{body}"))
+    runner.save(1, hold=True)
+    assert "no longer has a handler" in refusal(runner, 1) and finishes_once(yard, runner)
+
+
+def test_a_gap_between_stages_that_its_owner_has_allowed_for_is_not_reported(yard, hasten):
+    hasten(f"{LOOKS_OFTEN}; exit_mode.STARTING_S = -60")
+    runner = launch_rehearsed(yard, replace(job(yard, f"{WORKS}; {ENDS}"), pause_s=60))
+    time.sleep(5)
+    assert not scan(runner).unmovable

@@ -61,6 +61,11 @@ class TestARankThatPrintsNone:
         gang[0].save(2, hold=False)
         assert [os.listdir(snapshot(runner, 2).folder) for runner in gang] == [["state"]] * 2
 
+    def test_one_more_of_its_numbered_outputs_is_no_sign_of_a_save(self, yard):
+        body = "listen(); rank and save('frame-9'); wait(); save('frame-10' if rank else 'state')"
+        gang = tell(yard, job(yard, body, servers=2))
+        assert all(snapshot(runner, 1) for runner in gang)
+
     def test_the_gangs_second_dump_shows_that_it_has_no_state(self, yard):
         gang = never_told(yard, servers=2)
         dump(yard, "a", 100)

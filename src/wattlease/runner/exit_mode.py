@@ -40,6 +40,8 @@ FORKING_S = 0.3
 """A script that is this young may be about to start its program."""
 REORDER_S = 8.0
 """A failed save is ordered again after 3 s, or by a new leader about 5 s after the old one died."""
+BRIEF_S = 3.0
+"""A program that lacks its handler for no longer than this would hear the leader's next order."""
 DEAF, REFUSED = 1, 2
 """What a rank has against an order: its signal would not be heard, or it cannot save at all."""
 
@@ -74,6 +76,7 @@ class ExitMode:
         self._handlers = HandlerWatch(
             self._signal, self._clock, start.rehearsal == "passed", notes.savers
         )
+        self._heard_s = 0.0
         self._has_listened = False
         """This run of the program has been seen with its handler, once it was past its start."""
         self._tie = why_tied(HERE)
@@ -137,10 +140,12 @@ class ExitMode:
         why = self._handlers.objection(self._program)
         self._has_listened |= not (why or self._is_starting())
         if not why:
+            self._heard_s = self._clock.now_s
             return "its own dumps have paused, so it is rehearsed again" * self._has_lapsed()
         # The leader answers with an order to save, which must not meet each load at its end.
         loading = self._verdict.outcome == "passed" and not self._has_listened
-        return "" if loading or self._is_starting() else why
+        brief = self._clock.now_s < self._heard_s + self._start.spec.pause_s + BRIEF_S
+        return "" if loading or brief or self._is_starting() else why
 
     def _has_lapsed(self) -> bool:
         """Whether the dumps have ceased that may have passed for saves at its rehearsal."""
@@ -239,7 +244,7 @@ class ExitMode:
         remove_stop_file(self._rule)
         self._program = ProcessTree(command, self._environment, self._clock)
         self._left = None if command else CheckResult(DONE)
-        self._dumps = self._watch_dumps()
+        self._dumps, self._has_listened = self._watch_dumps(), False
 
     def _watch_dumps(self) -> DumpWatch:
         read = partial(self._read, HERE)
@@ -335,7 +340,8 @@ class ExitMode:
     def _stop_and_save(self, number: int) -> int:
         member, rule = self._member, self._rule
         starting = member.on_any_rank(self._is_starting())
-        lapsed = self._confers and member.on_any_rank(self._has_lapsed())
+        trial = self._verdict.next_trial * self._has_lapsed()
+        lapsed = member.agree(extra=trial).extra if self._confers else 0
         files_before = self._dumps.stamps() if lapsed else None
         if (telling := self._tell(number)) is None:
             return 0
@@ -362,7 +368,7 @@ class ExitMode:
         else:
             # One that is evaluating, or has just loaded, obeys by writing the same number again.
             if lapsed and member.on_any_rank(self._dumps.stamps() != files_before):
-                self._verdict.lapse_s, lapsed = 0.0, False
+                self._verdict.lapse_s, lapsed = 0.0, 0
             self._note_nothing_new(telling, reading, starting, lapsed)
         has_state = member.on_any_rank(reading.is_number)
         self._hand_over(reading)
@@ -425,15 +431,14 @@ class ExitMode:
         self._launch(())
         return 0
 
-    def _note_progress(self, telling: Telling, lapse_s: int, lapsed: bool) -> None:
+    def _note_progress(self, telling: Telling, lapse_s: int, lapsed: int) -> None:
         self._listeners, self._too_few = telling.listeners, None
         self._saved_after_s = self._program.age_s
         self._handlers.note_progress()
-        agreed_s = self._member.agree(extra=lapse_s).extra if self._confers else 0
-        self._verdict.after_progress(agreed_s, lapsed)
+        self._verdict.after_progress(lapse_s, lapsed)
 
     def _note_nothing_new(
-        self, telling: Telling, reading: CheckResult, starting: bool, lapsed: bool
+        self, telling: Telling, reading: CheckResult, starting: bool, lapsed: int
     ) -> None:
         """Whether the job is to be told again. It has ended by now, so this saves no work."""
         if telling.running and reading.progress <= telling.before:

@@ -55,6 +55,8 @@ class HandlerWatch:
         in all. It is empty if the wrapper needs none, and None until there has been such an order.
         """
         self._wrapped = False
+        self._deaf_since_s: dict[tuple[int, int], float] = {}
+        """The programs that have never been seen with a handler, and when each was first seen."""
         self._listening: list[Listener] = []
         self._seen: dict[tuple[int, int], Listener] = {}
         self._worker: Listener | None = None
@@ -113,7 +115,7 @@ class HandlerWatch:
 
     def _follow(self, processes: list[Process], number: signal.Signals) -> None:
         now_s, pids = self._clock.now_s, {each.pid for each in processes}
-        relays, seen, listening = set[int](), {}, []
+        relays, seen, listening, deaf = set[int](), {}, [], {}
         for each in processes:
             key, direct = (each.pid, each.started), each.parent in relays or each.parent not in pids
             if is_shell(each.pid) or _is_launcher(each):
@@ -124,6 +126,9 @@ class HandlerWatch:
                 listening.append(seen[key])
             elif key in self._seen:
                 seen[key] = self._seen[key]
+            elif each.name != "sleep":
+                deaf[key] = self._deaf_since_s.get(key, now_s)
+        self._deaf_since_s = deaf
         self._seen, self._listening, self._wrapped = seen, listening, bool(relays)
         dropped = (x for x in seen.values() if x.direct and not ignores(x.process.pid, number))
         self._missed = [each for each in dropped if self._is_missed(each)]
@@ -142,7 +147,9 @@ class HandlerWatch:
         if savers is not None and process.name not in savers and (heard or not savers):
             return False
         succeeded = any(each.first_s > listener.last_s for each in self._listening)
-        if not alive and (succeeded or not listener.direct):
+        # While others listen, its end matters only if a next stage with no handler has begun.
+        replaced = any(since_s > listener.last_s for since_s in self._deaf_since_s.values())
+        if not alive and (succeeded or (self._listening and not replaced)):
             return False
         there_s = listener.last_s - listener.first_s
         there_s += 0.0 if heard or not savers else savers.get(process.name, 0.0)

@@ -21,6 +21,7 @@ LEVEL_ORDERS = 4
 given up only after this many orders in a row with nothing new, and one more for each good one."""
 LONGEST_LAPSE_S = REHEARSAL_S
 """A shorter pause in a program's dumps may be one in its steps, so it is given a second trial."""
+FIRST_TRIAL, LAST_TRIAL = 1, 2
 NOTES_FILE = ".wattlease-rehearsal"
 
 
@@ -49,7 +50,7 @@ class Verdict:
     def __init__(self, gang: GangMember, outcome: Rehearsal, lapse_s: float) -> None:
         self._gang = gang
         self.lapse_s = lapse_s
-        """Not 0 if the program's own dumps came so often that they may have passed for its saves.
+        """Not 0 if this rank's own dumps came so often that they may have passed for its saves.
         It then loses little while they go on. Once none has come for this long, it is tried again.
         """
         self._fruitful = self._level = 0
@@ -64,7 +65,11 @@ class Verdict:
     def allows_a_move(self) -> bool:
         return self.outcome == "passed" or (self.outcome == "due" and self._fruitful > 0)
 
-    def after_progress(self, lapse_s: float, lapsed: bool) -> None:
+    @property
+    def next_trial(self) -> int:
+        return FIRST_TRIAL if self.lapse_s < LONGEST_LAPSE_S else LAST_TRIAL
+
+    def after_progress(self, lapse_s: float, lapsed: int) -> None:
         """`lapse_s` is not 0 if a dump of its own was due. `lapsed`: its dumps had ceased."""
         self._fruitful, self._level = self._fruitful + 1, 0
         if lapsed:
@@ -72,9 +77,10 @@ class Verdict:
         elif self.outcome == "due":
             self.lapse_s = max(self.lapse_s, lapse_s)
 
-    def after_nothing_new(self, starting: bool, lapsed: bool) -> None:
-        if lapsed and self.lapse_s < LONGEST_LAPSE_S:
-            self.lapse_s = LONGEST_LAPSE_S
+    def after_nothing_new(self, starting: bool, lapsed: int) -> None:
+        """`lapsed` is the gang's greatest `next_trial` among ranks whose dumps had ceased."""
+        if lapsed == FIRST_TRIAL:
+            self.lapse_s = self.lapse_s and max(self.lapse_s, LONGEST_LAPSE_S)
         elif lapsed or (self.outcome == "due" and not starting):
             self.give_up()
         elif self.outcome != "due" and not starting:

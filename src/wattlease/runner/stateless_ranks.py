@@ -5,6 +5,7 @@ that rank at its beginning and the others far ahead. See journal/ranks-with-no-s
 """
 
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -14,6 +15,11 @@ from wattlease.runner.kept_files import KeptFiles
 
 FAULTS = signal.SIGKILL, signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE
 """No program ends so because it was told to. A worker may well abort when its gang has gone."""
+
+
+def _series(path: str) -> str:
+    """Its name without its numbers. One more of a series, such as a frame, is output."""
+    return re.sub(r"\d+", "0", path)
 
 
 class StatelessRanks:
@@ -46,7 +52,7 @@ class StatelessRanks:
     def note_order(self) -> None:
         """The program is about to be told to save."""
         if self._in_question:
-            self._before_order = self._other_files()
+            self._before_order = set(map(_series, self._other_files()))
 
     def doubt_of_exit(self, reading: CheckResult, code: int) -> str:
         """For a program that was told, and has ended. Gives any sign that its save was cut short.
@@ -55,7 +61,7 @@ class StatelessRanks:
         """
         if not self._in_question:
             return ""
-        left = self._other_files() - self._before_order
+        left = {name for name in self._other_files() if _series(name) not in self._before_order}
         ending = 2 * (code + 1) + bool(left)
         if not (of_savers := self._gang.agree(extra=ending * reading.is_number).extra):
             return ""
