@@ -27,4 +27,5 @@ Seconds that are rebuilt from tallies held some of the firing's own fall up to 1
 | Deepen the drop | Its target was promised at acceptance, and never moves. |
 | Stack every new drop on a firing, as named ones are | It does nothing for a drop that was booked first, and a drop of four hours would stay on top of a firing of 30 s. |
 | Let every firing owe only its own, and put the sum in the aim | Both could then read `kept` with only the larger delivered. Some verdict has to be about the sum. |
+| Keep a target over 0 when more is owed than the site draws | This was tried. `left_mw` and `delivery` count from the target, and said 44 kW for a true 32. |
 | Put the later *call* on top | A quick firing's verdict would then hang on a slow reserve's shed, which is the second bug again. |

@@ -112,4 +112,3 @@ def test_a_second_firing_that_finds_too_little_load_leaves_the_first_kept(live):
     call(live, "second")
     live.wait(35)
     assert verdicts(live, "first.1", "second.1") == ["kept", "short"]
-    assert live.ask(api.GetEvent("second.1")).target_mw > 0

@@ -14,7 +14,7 @@ SAME_SHARE = 0.003
 LATE_NEWS_S = 5.0
 """Enough for caps and pauses to meet a target that a leader hears of only after it fell due."""
 LEAST_W = 1.0
-"""A drop and a target are both positive."""
+"""A request's drop is positive, even while its share of the reserve is 0."""
 
 
 @dataclass(frozen=True)
@@ -62,7 +62,7 @@ class FiringTargets:
         if at < self.firing.shares[0][0] + (event.due - event.start):
             return event.baseline_w
         own_w = self.reserve.owed_at_w(self.firing, at) + self.margin_w(event)
-        return max(self._level_w(event, at) - max(own_w, LEAST_W), LEAST_W)
+        return self._level_w(event, at) - max(own_w, LEAST_W)
 
     def _level_w(self, event: EventRecord, at: datetime) -> float:
         return self.beneath.level_w(event.baseline_w, self.firing.others_w, min(at, self.until))
