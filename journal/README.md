@@ -100,6 +100,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
+- [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
