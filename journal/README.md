@@ -15,6 +15,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).
 - [owners-check](owners-check.md): only the owner's check says that a program has saved or is done; one path for a working folder.
 - [rehearsal-between-dumps](rehearsal-between-dumps.md): a program's own dump must not pass for a save, and the one loss that no program could avoid.
+- [who-hears-the-signal](who-hears-the-signal.md): finding the process whose handler matters, and a second trial for a program that passed among its own dumps.
 - [previous-checkpoint](previous-checkpoint.md): the second generation, and its room.
 - [papers](papers.md): after a restore, the world outranks the log.
 - [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.
@@ -31,6 +32,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [back-to-back](back-to-back.md): parked jobs serve the windows that follow.
 - [programmes-and-orders](programmes-and-orders.md): selling a megawatt once, and what is promised of an order that cannot be refused.
 - [schedules](schedules.md): many events in one entry, judged a few at a time.
+- [footprints](footprints.md): when and how far each commitment holds the site down, and why no pair has a margin of its own.
 - [short-reserves](short-reserves.md): what a reserve owes when jobs end, and why at first none was quicker than 0.5 s.
 - [jobs-that-end](jobs-that-end.md): how much of a booked drop's offer to keep back for jobs that end first. **Superseded** by fixed-target.
 - [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free. Since fixed-target, only until its acceptance.
