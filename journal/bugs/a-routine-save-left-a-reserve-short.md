@@ -4,7 +4,7 @@
 
 **Cause.** Admission left no room for a dip that the leader would itself have to make.
 
-**Fix.** Each reserve keeps room for the largest job that cannot put its save off past the reserve's end, and for the others' average. Only saves and measurements may use that room, and the reserve is not shown as at risk while they do. See [footprints](../footprints.md).
+**Fix.** Each reserve keeps room for the largest job that cannot put its save off past the reserve's end, and for the others' average. Only saves, moves and measurements may use that room, and the reserve is not shown as at risk while they do. See [footprints](../footprints.md).
 
 **Cost.** A long reserve's offer is less by the load of the site's largest job that saves. A reserve that ends before any save must go ahead loses nothing.
 

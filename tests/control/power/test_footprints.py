@@ -261,6 +261,43 @@ def test_drains_go_no_faster_than_a_reserve_can_spare_their_load():
     assert all(x.state == "running" and drained.isdisjoint(x.servers) for x in jobs)
 
 
+def test_a_reserve_that_is_booked_just_after_drains_is_not_sold_their_load():
+    live = LiveSite(40, jobs=(JobGroup("work", 20),), layout={"halls": 2, "ramp_mw_per_s": 0.006})
+    live.ask_together([api.DrainNode(x.name) for x in live.cluster.site.servers if x.hall == "0"])
+    live.wait(2)
+    take_offer(live, "r", 0.9, for_s=60, deadline_s=2)
+    live.wait(11)
+    assert_delivers(live, "r")
+
+
+@pytest.mark.parametrize("beside", ["a drop tomorrow", "a hall's limit", "nothing"])
+def test_a_job_moves_while_a_long_reserve_stands(beside):
+    jobs = JobGroup("work", 1, nodes=2), JobGroup("work", 10, checkpoint_every_s=1e6)
+    live = LiveSite(jobs=jobs, layout={"halls": 2, "ramp_mw_per_min": 1})
+    take_offer(live, "r", 0.95 if beside == "nothing" else 0.1, for_s=2 * DAY_S)
+    job = live.ask(api.GetJob(live.cluster.genesis.running[0].id))
+    if beside == "a drop tomorrow":
+        offer_mw = live.event("drop?", 10, notice_s=DAY_S, drop_mw=99).feasible_mw
+        assert live.event("drop", 10, notice_s=DAY_S, drop_mw=0.9 * offer_mw).result == "accepted"
+    elif beside == "a hall's limit":
+        live.take_offer("limit", 10, hold_s=600, hall=str(1 - int(job.hall)))
+    live.wait(25)
+    live.ask(api.DrainNode(job.servers[0]))
+    live.wait(15)
+    assert job.servers[0] not in live.ask(api.GetJob(job.id)).servers
+
+
+def test_a_halls_booking_for_tomorrow_does_not_count_a_start_against_a_reserve():
+    live = LiveSite(32, jobs=(JobGroup("work", 16, checkpoint_every_s=1e6),), layout={"halls": 2})
+    for n, hall in enumerate("01"):
+        live.event(hall, 10, notice_s=DAY_S + 7200 * n, hall=hall, drop_mw=0.005)
+    offer_mw = book(live, "r?", 99, for_s=2 * DAY_S, deadline_s=4).feasible_mw
+    assert book(live, "r", offer_mw - 0.026, for_s=2 * DAY_S, deadline_s=4).result == "accepted"
+    live.submit("gang", servers=5, pause="freeze")
+    live.wait(10)
+    assert live.state("gang") == "running"
+
+
 def test_a_mandatory_order_beside_a_reserve_promises_what_a_refusal_offers():
     live = LiveSite()
     assert book(live, "r", 0.004, deadline_s=2).result == "accepted"

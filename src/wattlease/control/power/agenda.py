@@ -103,6 +103,9 @@ class Agenda:
     @cached_property
     def rooms(self) -> list[Headroom]:
         """One for each reserve, in the order of the claims."""
+        return self.rooms_until(NEVER)
+
+    def rooms_until(self, until: LeaseTime) -> list[Headroom]:
         if not self.standby.claims:
             return []
         slots = reversed(self.slots_by_due)
@@ -110,7 +113,7 @@ class Agenda:
         parking |= dict.fromkeys(self._acting, self.now)
         floors = (x.under_load(self.floor_cache, self.standby.load_w) for x in self._band_layers)
         others = self.footprints.of([*self.limits, *floors], parking)
-        return rooms(self.standby, self.footprints, others)
+        return rooms(self.standby, self.footprints, others, until)
 
     @cached_property
     def holds(self) -> list[Footprint]:
