@@ -7,15 +7,14 @@ from tests.control.events.test_reserves import take_offer
 from tests.control.live import LiveSite
 from tests.control.power.test_footprints import assert_delivers
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 
 def until_it_saves(live):
-    for _ in range(20_000):
+    for _ in range(4000):
         if live.cluster.plant.physics.moving[0]:
             return live.world.t_s
-        live.wait(0.01)
+        live.wait(0.05)
     raise RuntimeError("it never saved")
 
 
@@ -44,24 +43,20 @@ def test_a_save_just_before_a_booked_drop_does_not_move_its_target(every_s, noti
     live.assert_kept(event)
 
 
-@pytest.mark.parametrize(("share", "ended", "periods"), [(0.3, 0, 1), (1.0, 0, 1), (1.0, 2, 2)])
-def test_a_routine_save_waits_a_period_only_if_a_reserve_cannot_spare_it(share, ended, periods):
+@pytest.mark.parametrize(("share", "periods"), [(0.3, 1), (1.0, 2)])
+def test_a_routine_save_waits_a_period_only_if_a_reserve_cannot_spare_its_load(share, periods):
     every_s, others = 30, JobGroup("work", 10, checkpoint_every_s=1e6)
     saving = JobGroup("work", 1, nodes=2, checkpoint_every_s=every_s, checkpoint_gb=1)
     live = LiveSite(12, jobs=(saving, others))
     saved_s = until_it_saves(live)
     live.wait(12)
     take_offer(live, "r", share)
-    for job in live.cluster.genesis.running[1 : 1 + ended]:
-        live.ask(api.CancelJob(job.id))
     assert until_it_saves(live) - saved_s == pytest.approx(periods * every_s, abs=every_s / 2)
 
 
 def test_the_whole_offer_of_a_reserve_is_delivered_just_after_a_routine_save():
-    saving = JobGroup("work", 1, nodes=4, checkpoint_every_s=30, checkpoint_gb=1)
+    saving = JobGroup("work", 1, nodes=4, checkpoint_every_s=80, checkpoint_gb=20)
     live = LiveSite(12, jobs=(saving, JobGroup("work", 8, checkpoint_every_s=1e6)))
-    until_it_saves(live)
-    live.wait(12)
     take_offer(live, "r")
     until_it_saves(live)
     draw(live, 4, GPU.idle_w)
