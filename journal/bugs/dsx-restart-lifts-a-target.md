@@ -8,7 +8,7 @@
 
 **Fix.** No limit rises while the broker may hold a message. That covers a lost connection as well as a restart. Lower targets never wait.
 
-MQTT 3.1.1 has no mark for the end of a backlog. The answer to a subscription is none, since a broker keeps only some 20 messages in flight and sends more as they are acknowledged. A marker of our own would need a topic that the bus does not grant. So the backlog counts as over after a whole second, and then a round trip, with no message that is dated before the connection. New messages do not prolong it, or a busy sender would.
+MQTT 3.1.1 has no mark for the end of a backlog. The answer to a subscription is none, since a broker keeps only some 20 messages in flight and sends more as they are acknowledged. A marker of our own would need a topic that the bus does not grant. So the backlog counts as over after a whole second, and then a round trip, with no message that is dated before the connection. New messages do not prolong it, or a busy sender would. A tester found that refused messages, which have no time, prolonged it for ever. So it now lasts 15 s at most.
 
 A broker that pauses for over a second within its backlog defeats this. So does a link that has stalled and is not yet known to be dead, for up to 10 s.
 

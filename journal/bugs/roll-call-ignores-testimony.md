@@ -6,10 +6,12 @@
 
 **Cause.** Testimony held the roll call only for a store that was listed and silent. An empty one had answered, and an unlisted one was unknown.
 
-**Fix.** While a checkpoint that a store knows of is unfound, the roll call waits for every store that could have it: silent, empty or unlisted. The stores' copy of the inventory now names the stores. One that restarts is asked again. Status names the jobs, and to cancel them ends the wait. The shards of a job that only testimony knows are spared for 30 days.
+**Fix.** While a checkpoint that a store knows of is unfound, the roll call waits for every store that could have it: silent, empty or unlisted. The stores' copy of the inventory now names the stores. One that restarts is asked again. Status names the jobs. The wait ends when they are cancelled, or the operator declares the empty stores dead. The shards of a job that only testimony knows are spared for 30 days.
+
+A tester then started *all* the stores unmounted, which leaves no witness, and lost the checkpoint again. That case now waits for the operator too. The same tester showed that the first try did not wait for a job that the backup lacked, and gave no way to stop waiting for an unlisted store.
 
 Not chosen: waiting whenever a checkpoint is unfound. If every store is there with its own disk, there is nothing to wait for.
 
 **Test.** `test_a_checkpoint_on_two_stores_that_start_empty_is_waited_for` and the test after it, in `tests/control/jobs/test_witnesses.py`.
 
-**Cost.** After two stores are lost for good, the operator must cancel their jobs before any older job starts.
+**Cost.** After two stores are lost for good, the operator must say so before any older job starts.

@@ -45,11 +45,12 @@ def _awaited(roll_call: "RollCallView") -> Iterator[str]:
         )
     if roll_call.stores:
         yield f"Stores not accounted for: {', '.join(roll_call.stores)}."
-    if roll_call.unfound:
         yield (
-            f"No store has shown the checkpoint of {', '.join(roll_call.unfound)}. Start the empty "
-            "stores on their disks, or cancel these jobs if those are lost."
+            "Start each on its own disk. If that is lost, start it on an empty folder, and run "
+            "`wattlease node declare-dead` for it if it is still listed here."
         )
+    if roll_call.unfound:
+        yield f"No store has shown the checkpoint of {', '.join(roll_call.unfound)}."
     if roll_call.unlisted:
         yield "The restored inventory lacks part of the site: run `wattlease site apply`."
     if roll_call.missing:

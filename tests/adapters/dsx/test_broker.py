@@ -120,3 +120,9 @@ def test_a_refused_subscription_is_asked_for_again_and_counts_as_silence(tmp_pat
         until(lambda: cluster.check_ins)
         publish(sender.command(target(25)))
         until(lambda: cluster.taken == [25])
+
+
+def test_refused_messages_do_not_pass_for_an_endless_backlog(tmp_path):
+    sender, cluster = Sender(tmp_path), LimitCluster()
+    with sender.broker(), sender.connected() as publish, adapter(sender, cluster, Lines()):
+        until(lambda: publish(b"not JSON") and cluster.check_ins)

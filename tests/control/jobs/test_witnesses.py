@@ -194,7 +194,7 @@ def start_empty(site, stores):  # noqa: F811
     return disks
 
 
-@pytest.mark.parametrize("backup", ["has a checkpoint", "has the job"])
+@BACKUPS
 @pytest.mark.parametrize("then", ["mounted", "lost"])
 def test_a_checkpoint_on_two_stores_that_start_empty_is_waited_for(backup, then):
     its = Site(ownership=False)
@@ -204,10 +204,10 @@ def test_a_checkpoint_on_two_stores_that_start_empty_is_waited_for(backup, then)
     its.restore(0.1)
     its.crash(place[2][0])
     disks = start_empty(its, holders)
-    assert its.status()["roll_call"]["unfound"].count(name) == 1
+    assert (name in its.status()["roll_call"]["unfound"]) == (backup != "lacks the job")
     if then == "lost":
-        for each in its.status()["roll_call"]["unfound"]:
-            its.do(api.CancelJob(each))
+        for store in holders:
+            its.do(api.DeclareDead(store.name))
     else:
         for store, disk in zip(holders, disks, strict=True):
             store.kill()
@@ -227,6 +227,9 @@ def test_a_checkpoint_on_stores_that_an_older_site_file_lacks_is_waited_for():
     )
     its.restore(25)
     assert its.status()["roll_call"]["stores"] == holders
+    for name in holders:
+        its.do(api.DeclareDead(name))
+    assert its.status()["roll_call"] is None
 
 
 def test_an_adopted_job_that_had_failed_for_good_is_not_run_again(site):  # noqa: F811
@@ -253,3 +256,13 @@ def test_a_job_that_fails_before_its_checkpoint_is_found_keeps_it(site):  # noqa
         store.revive()
     site.world.run_for(15)
     assert (site.place(name)[0], site.place(name)[3]) == ("failed", saved)
+
+
+def test_with_every_store_empty_the_roll_call_waits_for_the_operators_word():
+    its = Site(ownership=False)
+    its.restore(0.1)
+    start_empty(its, its.cluster.stores)
+    for store in its.cluster.stores:
+        assert store.name in its.status()["roll_call"]["stores"]
+        its.do(api.DeclareDead(store.name))
+    assert its.status()["roll_call"] is None

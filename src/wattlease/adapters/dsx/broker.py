@@ -20,6 +20,9 @@ from wattlease.system.logs import Log
 KEEP_ALIVE_S = 5
 """A broker that has gone silent is given up after two of these."""
 RECONNECT_S = 1
+LONGEST_BACKLOG_S = 15.0
+"""A broker holds about 1,000 messages, and sends 20 in a round trip of up to 0.3 s. Without a
+bound, a sender whose messages are all refused, or repeated, would pass for an endless backlog."""
 MOST_UNSENT = 1000
 TOKEN_USER = "oauthtoken"
 
@@ -75,7 +78,8 @@ class BrokerSession:
 
         async def deliver(message: MQTTMessage) -> None:
             sent_s = receive(message.topic, bytes(message.payload))
-            if sent_s is None or sent_s < self._connected_s:
+            may_be_old = sent_s is None or sent_s < self._connected_s
+            if may_be_old and time.time() < self._connected_s + LONGEST_BACKLOG_S:
                 self._had_backlog = True
 
         def on_message(mqtt: Client, _: object, message: MQTTMessage) -> None:

@@ -143,9 +143,7 @@ class CopyManager:
         """The stores that have yet to say what they hold. One that is gone can be done without.
 
         Not so if another has come back empty, or on an old disk, since those two may have had both
-        copies of a shard. Only a third can tell that a disk is old. A checkpoint that a store knows
-        of, and none has shown, may also be on stores that the site file lacks, or on disks that
-        have yet to be mounted.
+        copies of a shard. Only a third can tell that a disk is old.
         """
         gone = [link.name for link in self._stores if link.gone]
         late = [
@@ -153,12 +151,20 @@ class CopyManager:
             for link in self._stores
             if not link.gone and (link.unchecked != set() or not self.papers.has_listed(link.name))
         ]
-        blank, away = self.papers.blank(), gone + self.papers.unlisted()
-        if len(gone) + len(blank) >= COPIES or len(self._stores) <= COPIES:
+        if len(gone) + len(self.papers.blank()) >= COPIES or len(self._stores) <= COPIES:
             late += gone
-        if late or not ((away or blank) and self.salvage.lacks_a_checkpoint()):
-            return late
-        return away or (blank if any(self.salvage.short()) else [])
+        elif gone and not late and self.salvage.lacks_a_checkpoint():
+            late = gone
+        return late or self._awaited_disks()
+
+    def _awaited_disks(self) -> list[str]:
+        """Empty or unlisted stores may have what is unfound. If all are empty, none can say so."""
+        blank, roll_call = self.papers.blank(), self._state.roll_call
+        unseen = blank + self.papers.unlisted()
+        if not (roll_call and (unseen := [x for x in unseen if x not in roll_call.excused])):
+            return []
+        unwitnessed = len(blank) == len(self._stores) and not self.salvage.has_heard_of_any()
+        return unseen if unwitnessed or self.salvage.lacks_a_checkpoint() else []
 
     def may_find_more(self, job: JobRecord) -> bool:
         """Whether the roll call may yet log a checkpoint of this job."""

@@ -45,6 +45,10 @@ class Salvage:
             else:
                 del self._unjudged[number]
 
+    def has_heard_of_any(self) -> bool:
+        """Whether any store has shown a shard, or knows of a checkpoint."""
+        return bool(any(self._held.values()) or self._papers.last_heard or self._papers.unknown())
+
     def is_unjudged(self, number: int) -> bool:
         return number in self._unjudged
 

@@ -84,6 +84,10 @@ class RollCaller:
         known = self.named | self._papers.former.servers
         return known.difference(self._inventory.names, roll_call.excused)
 
+    def can_excuse(self, name: str) -> bool:
+        unseen = self._papers.blank() + self._papers.unlisted()
+        return name in self.missing() or (name in unseen and name in self.copy_manager.unsurveyed())
+
     def tick(self, snapshot: SiteSnapshot) -> None:
         if (roll_call := self._state.roll_call) is None:
             return
@@ -211,7 +215,7 @@ class RollCaller:
             and not (job.placed and snapshot.current[servers_of[job.number]].all())
         )
         jobs = list(islice(left, MOST_A_ROUND))
-        sure = self._has_heard_all(snapshot.now)
+        sure = all(self.copy_manager.up(snapshot.now).values())
         for job in jobs:
             if not job.placed:
                 kept = not salvage.left_nothing(job)
@@ -220,14 +224,11 @@ class RollCaller:
                 self.decisions.decide(job.number, change)
         return not jobs
 
-    def _has_heard_all(self, now: LeaseTime) -> bool:
-        return all(self.copy_manager.up(now).values()) and not self._papers.blank()
-
     def _salvage(self, now: LeaseTime) -> bool:
         """Log the later checkpoints that the stores hold. True if none is left to find."""
         if self.copy_manager.unsurveyed():
             return False
-        all_heard = self._has_heard_all(now)
+        all_heard = all(self.copy_manager.up(now).values()) and not self._papers.blank()
         found = list(islice(self.copy_manager.salvage.whole(all_heard), MOST_A_ROUND))
         for job, manifest in found:
             self.decisions.decide(("salvage", job), entries.CheckpointFound(job, manifest))
