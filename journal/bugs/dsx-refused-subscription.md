@@ -6,7 +6,7 @@
 
 **Cause.** A refusal was only logged. The check-in went by the connection alone.
 
-**Fix.** It subscribes again each second, and checks in only while it hears every sender.
+**Fix.** It subscribes again each second, and checks in only while it hears every sender. A tester found that an adapter which had never checked in then raised no alarm at all, so it always checks in until the cluster knows of it.
 
 **Test.** `test_a_refused_subscription_is_asked_for_again_and_counts_as_silence` in `tests/adapters/dsx/test_broker.py`.
 

@@ -89,7 +89,7 @@ class LimitCluster:
         self.figures = {"power_mw": 31.9}
         self.latest = {"site": None, "hall": None}
         self.taken = []
-        self.check_ins = 0
+        self.check_ins, self.adapter = 0, None
         self.sent_at = None
         self.error = None
         self.loses_answers = False
@@ -122,13 +122,14 @@ class LimitCluster:
     def _view(self, id):
         terms = StandingLimitRequest(id, FLOOR_MW, DEADLINE_S, hall={"hall": "hall0"}.get(id))
         latest, owed_mw = self.latest[id], self.limit_mw(id)
-        return replace(STANDING, id=id, request=terms, latest=latest, owed_mw=owed_mw)
+        view = replace(STANDING, id=id, request=terms, latest=latest, owed_mw=owed_mw)
+        return replace(view, adapter=self.adapter)
 
     async def check_in(self, id, adapter):
         if self.error:
             raise self.error
-        self.check_ins += 1
-        return replace(self._view(id), adapter=adapter)
+        self.check_ins, self.adapter = self.check_ins + 1, adapter
+        return self._view(id)
 
     async def set_limit(self, id, limit_mw, *, number, sent_at, mandatory):
         self.asked.set()

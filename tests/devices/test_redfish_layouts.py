@@ -278,3 +278,13 @@ def test_an_enclosure_is_not_taken_for_a_blade_that_is_busy(bmc, tmp_path):
         control.draw_w()
     bmc.busy = []
     assert control.draw_w() == 810
+
+
+def test_a_deadly_exception_is_remembered_while_its_place_is_gone(bmc, tmp_path):
+    power, bmc.limit["LimitException"] = bmc.resources[bmc.power_path], "HardPowerOff"
+    with_control(bmc)
+    bmc.resources[bmc.power_path], control = power, control_of(bmc, tmp_path)
+    control.draw_w()
+    del bmc.resources[bmc.power_path]
+    with pytest.raises(DeviceError, match="HardPowerOff"):
+        control.set_cap(640)

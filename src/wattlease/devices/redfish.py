@@ -108,6 +108,8 @@ class Bmc:
         self._refusals = 0
         self._away_until = -inf
         self._precondition: Precondition = "tag"
+        self.limit_exceptions: dict[str, Any] = {}
+        """By path, as last read: what it does about a limit that it cannot hold."""
 
     def system(self) -> Resource:
         if self._system_path is None:

@@ -25,16 +25,22 @@ class RedfishLimit:
     def read(self) -> Resource:
         """A passing failure is no reason to try another place, which may lack `LimitException`."""
         try:
-            return self._bmc.get(self.path).part(*self._keys)
+            return self.part_of(self._bmc.get(self.path))
         except BmcRefusedError as error:
             if error.may_pass:
                 raise DeviceError(str(error)) from error
             raise
 
-    def read_to_write(self) -> Resource:
-        found = self.read()
+    def part_of(self, resource: Resource) -> Resource:
+        """Its exception is noted, since it holds for the same limit in any other place."""
+        found = resource.part(*self._keys)
         exception = found.at("LimitException") or found.at("Oem", "Hpe", "LimitException")
-        if exception not in HARMLESS_EXCEPTIONS:
+        self._bmc.limit_exceptions[self.path] = exception
+        return found
+
+    def read_to_write(self) -> Resource:
+        found, noted = self.read(), self._bmc.limit_exceptions.values()
+        if exception := next((each for each in noted if each not in HARMLESS_EXCEPTIONS), None):
             raise DeviceError(
                 f"{self._bmc.url} answers a limit that it cannot hold with {exception!r}, which "
                 "would kill the job: set its LimitException to LogEventOnly"

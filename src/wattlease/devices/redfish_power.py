@@ -75,6 +75,7 @@ class PowerResources:
     def _add_limit(self, resource: Resource, keys: Keys, name: str) -> None:
         if isinstance(resource.at(*keys), dict):
             self.limits.append(RedfishLimit(self._bmc, resource.path, keys, name))
+            self.limits[-1].part_of(resource)
 
     def _get(self, path: str | None) -> Resource | None:
         try:

@@ -112,12 +112,12 @@ def test_a_refused_subscription_is_asked_for_again_and_counts_as_silence(tmp_pat
     login = "require_certificate true\nallow_anonymous true\n"
     login += f"plugin {plugin}\nplugin_opt_config_file rules.json"
     with sender.broker(login), sender.connected() as publish, adapter(sender, cluster, lines):
-        until(lambda: lines.of("subscription_refused") and len(sender.heard[STATUSES]) > 1)
-        assert not cluster.check_ins
+        until(lambda: lines.of("subscription_refused") and len(sender.heard[STATUSES]) > 4)
+        assert cluster.check_ins == 1
         allow = {"acltype": "subscribe", "allow": True}
         order = {"commands": [{"command": "setDefaultACLAccess", "acls": [allow]}]}
         publish(json.dumps(order), "$CONTROL/dynamic-security/v1")
-        until(lambda: cluster.check_ins)
+        until(lambda: cluster.check_ins > 1)
         publish(sender.command(target(25)))
         until(lambda: cluster.taken == [25])
 
@@ -125,4 +125,4 @@ def test_a_refused_subscription_is_asked_for_again_and_counts_as_silence(tmp_pat
 def test_refused_messages_do_not_pass_for_an_endless_backlog(tmp_path):
     sender, cluster = Sender(tmp_path), LimitCluster()
     with sender.broker(), sender.connected() as publish, adapter(sender, cluster, Lines()):
-        until(lambda: publish(b"not JSON") and cluster.check_ins)
+        until(lambda: publish(b"not JSON") and cluster.check_ins > 1)

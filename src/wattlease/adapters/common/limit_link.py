@@ -98,11 +98,14 @@ class LimitLink:
             await asyncio.sleep(next_at - clock.now())
 
     async def keep_checking_in(self, adapter: str, works: Callable[[], bool]) -> None:
-        """For as long as the adapter `works`. The cluster raises an alarm when this stops."""
+        """For as long as the adapter `works`. The cluster raises an alarm when this stops.
+
+        It watches only an adapter that it has heard of, so one that never works checks in once.
+        """
         while True:
             await asyncio.sleep(POLL_S)
-            if works() and self._readings:
-                checks = (self._check_in(id, adapter) for id in self._readings)
+            if ids := [id for id, x in self._readings.items() if works() or not x.standing.adapter]:
+                checks = (self._check_in(id, adapter) for id in ids)
                 await asyncio.gather(*checks, asyncio.sleep(CHECK_IN_S - POLL_S))
 
     async def _check_in(self, id: str, adapter: str) -> None:
