@@ -175,8 +175,12 @@ def test_an_instance_that_wakes_after_being_declared_dead_is_fenced_and_stopped(
     assert successor.scan().token > old.token
 
 
-def test_lammps_ends_the_same_through_moves_as_it_starts_and_a_drain_as_it_ends(yard, box):
+def test_lammps_ends_the_same_through_moves_as_it_starts_and_a_drain_as_it_ends(
+    yard, box, monkeypatch
+):
     script, end = yard.folder / "examples/lammps/in.melt", yard.results / "end"
+    # Ranks that spin for each other take minutes on a busy machine.
+    monkeypatch.setitem(examples.MPI_ON_LOOPBACK, "OMPI_MCA_mpi_yield_when_idle", "1")
     expected = examples.undisturbed_lammps(yard, 20_000)
     waits = f'shell "echo >> {end}; until [ -e stop ]; do sleep 0.1; done"\n'
     script.write_text(script.read_text().replace("write_dump", f"{waits}write_dump"))
