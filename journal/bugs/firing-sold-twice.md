@@ -16,6 +16,9 @@ The doubt has its own field from format 6, and deepens only the aim. The later t
 One known issue blamed a new leader's floor for a false `too_little_load`. That guess was wrong: the floor had moved by 0.3 kW, and the baseline was 1.6 kW too low.
 Seconds that are rebuilt from tallies held some of the firing's own fall up to 1.8 s before it. They are now left out for 2 s, where read ones are for 0.6 s.
 
+The first form of this fix kept what the baseline shows of a hall's drop by event. A model tester booked the same drop again to follow it. Once the first had ended, the second was added in full, the target went under the floor, and the firing was missed.
+The firing now keeps each hall's power, which also serves when a limit held that hall down.
+
 **Tests.** `tests/control/events/test_firings_add_up.py`, `tests/control/metering/test_credits.py` and `tests/control/events/test_firing_in_an_outage.py`.
 
 **Cost.** The site now sheds the sum, which it had sold. A reserve needs its room for as long as a firing may be held, and not only in its period.

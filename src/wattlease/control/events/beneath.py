@@ -17,6 +17,8 @@ from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
 
 BASELINE = timedelta(seconds=BASELINE_S)
+HALL = "\0"
+"""Goes before a hall's name, where that stands among events' ids. No id begins so."""
 
 
 @dataclass(frozen=True)
@@ -46,19 +48,19 @@ class Beneath:
         return {*shares, *(at for drop in self.drops for at in (drop.since, drop.until))}
 
     def shown_w(self, at: datetime, halls_w: dict[str, float]) -> dict[str, float]:
-        """By event: how much of it shows in a baseline that ends then.
+        """What a baseline that ends then shows of each firing, and of each hall.
 
-        `halls_w` has each hall's mean power in that baseline. A drop of the whole site needs no
-        figure, since its target is a level of the site's power.
+        For a hall, that is the power that it would have drawn but for firings. `halls_w` has what
+        it did draw. A drop of the whole site needs no figure, since its target is a level.
         """
         shown_w = {x.firing.event: _mean_owed_w(x, at) for x in self.reserves if x.firing}
         fired_w = sum(shown_w.values())
+        shown_w |= {HALL + hall: power_w + fired_w for hall, power_w in halls_w.items()}
         for drop in self.drops:
-            if drop.hall is not None:
-                owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
-                fall_w = drop.from_w - halls_w.get(drop.hall, drop.from_w) - fired_w
-                known_w = shown_w.get(drop.event, 0.0)
-                shown_w[drop.event] = max(owed * drop.drop_w, fall_w, known_w)
+            owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
+            if drop.hall in halls_w and owed > 0:
+                most_w = drop.from_w - owed * (drop.from_w - drop.owed_w)
+                shown_w[HALL + drop.hall] = min(shown_w[HALL + drop.hall], most_w)
         return shown_w
 
     def level_w(self, baseline_w: float, shown_w: dict[str, float], at: datetime) -> float:
@@ -73,8 +75,10 @@ class Beneath:
             sold_to_w = min(max(x.from_w - sold_w, x.owed_w - halls_w) for x in of_site)
             return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
         for hall in sorted({drop.hall or "" for drop in of_halls}):
-            seen_w = max(shown_w.get(x.event, 0.0) for x in self.drops if x.hall == hall)
-            unshown_w += max(together_w(x for x in of_halls if x.hall == hall) - seen_w, 0.0)
+            its = [drop for drop in of_halls if drop.hall == hall]
+            # A firing that has no figure for the hall is taken to show all of its drop.
+            seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + hall, 0.0)
+            unshown_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
         return baseline_w - unshown_w
 
 
