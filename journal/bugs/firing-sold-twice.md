@@ -18,6 +18,7 @@ Seconds that are rebuilt from tallies held some of the firing's own fall up to 1
 
 The first form of this fix kept what the baseline shows of a hall's drop by event. A model tester booked the same drop again to follow it. Once the first had ended, the second was added in full, the target went under the floor, and the firing was missed.
 The firing now keeps each hall's power, which also serves when a limit held that hall down.
+The same tester then put the second drop in another hall, with the same result. So what one hall gave in the baseline now counts toward any hall's later drop.
 
 **Tests.** `tests/control/events/test_firings_add_up.py`, `tests/control/metering/test_credits.py` and `tests/control/events/test_firing_in_an_outage.py`.
 

@@ -9,6 +9,9 @@
 | A report claimed 745 Wh of a true 268. | A site that was cut off during one event stayed at that power for ever. | It counts at its load, or at a limit that it still holds. |
 | With every job parked, `work_lost` was 0. | Sites were weighed by their running jobs. | Jobs that wait to run again count too. |
 
+The first row's fix at first went too far, as a model tester showed. It stacked the shares of a fleet's *limit* too, and a hold's padding made it overlap a named drop that only touched its window.
+A hold's id now says if it is for a limit, and the padding is left out.
+
 **Tests.** `tests/fleet/test_true_reports.py`.
 
 **Cost.** A fleet's offer is lower by what its sites have sold to named programmes in that window.

@@ -40,6 +40,26 @@ def test_a_fleet_is_offered_only_what_its_sites_have_not_sold():
     fleet.assert_kept()
 
 
+def test_a_fleets_limit_does_not_go_on_top_of_its_sites_drops():
+    fleet = LiveFleet((1, 1))
+    own = fleet.request("own", hold_s=100, drop_mw=0.035, programme="local")
+    assert [fleet.ask(own, site).result for site in (0, 1)] == ["accepted"] * 2
+    fleet.wait(12)
+    answer = fleet.accepted(limit_mw=0.07)
+    fleet.assert_kept()
+    assert fleet.power_mw(answer.due, answer.end).mean() > 0.05
+
+
+@pytest.mark.parametrize("notice_s", [3600, 10_800], ids=["before", "after"])
+def test_nor_does_a_drop_whose_window_only_touches_theirs(notice_s):
+    fleet = LiveFleet((1, 1))
+    own = fleet.request("own", 60, 3600, 7200, drop_mw=0.03, programme="local")
+    touching = fleet.request("e", 60, 3600, notice_s, drop_mw=0.05)
+    assert [fleet.ask(own, site).result for site in (0, 1)] == ["accepted"] * 2
+    assert fleet.ask(touching).result == "accepted"
+    assert {hold.stacked_w for site in (0, 1) for hold in fleet.holds(site)} == {0}
+
+
 def test_a_firing_adds_to_a_share_that_comes_later():
     fleet = LiveFleet((1, 20), sizes=(20, 10))
     booking = api.BookReserve(terms(fleet, "r", 0.015, deadline_s=2, hold_s=70))
@@ -83,7 +103,7 @@ def test_a_site_that_was_cut_off_in_its_share_is_back_at_its_load_afterwards():
 
 
 def test_parked_jobs_have_lost_their_work():
-    fleet = LiveFleet((1, 1), pause="default", checkpoint_gb=1)
+    fleet = LiveFleet((1, 1), pause="default", checkpoint_gb=1, byte_scale=1e-8)
     offer = fleet.ask(api.GetOffer(), site=0)
     firm_mw = next(it.firm_mw for it in offer.firm if it.deadline_s == 60)
     fleet.ask(fleet.request(deadline_s=60, drop_mw=0.99 * firm_mw), site=0)

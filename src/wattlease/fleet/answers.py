@@ -1,6 +1,6 @@
 """Answering the grid: new events and amendments are held at the sites, and only then promised."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from wattlease.fleet.contact import ShareWindow
@@ -172,7 +172,7 @@ def _unheld(old: EventRecord, new: EventRecord, calendar_s: float) -> ShareWindo
     applies_s = new.steps[-1].until.timestamp() if new.steps else calendar_s
     due_s = applies_s if deeper else max(applies_s, calendar_s + RELAX_S)
     # The old holds end with the old window, whenever the new target is to apply.
-    return ShareWindow(calendar_s, min(due_s, old.end.timestamp()), new.end.timestamp())
+    return replace(window_of(new), start_s=calendar_s, due_s=min(due_s, old.end.timestamp()))
 
 
 def _refuse(event: EventRecord, impasse: Impasse, left_s: float, fallen_since_w: float) -> None:

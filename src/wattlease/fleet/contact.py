@@ -40,6 +40,8 @@ class ShareWindow:
     start_s: float
     due_s: float
     end_s: float
+    of_a_limit: bool = False
+    """The fleet was asked for a limit, and not for a drop."""
 
 
 class SiteContact:

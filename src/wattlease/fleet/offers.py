@@ -24,7 +24,8 @@ MOST_UNDER_WAY = 100
 
 
 def window_of(event: EventRecord) -> ShareWindow:
-    return ShareWindow(event.start.timestamp(), event.due.timestamp(), event.end.timestamp())
+    times_s = event.start.timestamp(), event.due.timestamp(), event.end.timestamp()
+    return ShareWindow(*times_s, of_a_limit=not event.request.drop_mw)
 
 
 def check_length(request: api.EventRequest) -> None:

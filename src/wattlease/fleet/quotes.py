@@ -54,4 +54,5 @@ class FreshQuotes:
         """A new event starts no sooner than it is asked for. An amendment's times are fixed."""
         window = self._window
         late_s = max(calendar_s - max(window.start_s, self._began_s), 0.0) if self._is_new else 0.0
-        return ShareWindow(window.start_s + late_s, window.due_s + late_s, window.end_s + late_s)
+        times_s = window.start_s + late_s, window.due_s + late_s, window.end_s + late_s
+        return ShareWindow(*times_s, window.of_a_limit)

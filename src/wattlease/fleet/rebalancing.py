@@ -3,10 +3,10 @@
 from dataclasses import dataclass, replace
 from functools import partial
 
-from wattlease.fleet.contact import ShareWindow
 from wattlease.fleet.deals import Deal, Deals, agreed_split
 from wattlease.fleet.entries import SplitAgreed
 from wattlease.fleet.negotiation import Choice, Impasse, ShareTalks
+from wattlease.fleet.offers import window_of
 from wattlease.fleet.shortfalls import short_until_s
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.split import SiteMarket, covered_w, least_w
@@ -105,8 +105,7 @@ class Rebalancer:
         stakes, end_s = self._ledger.state.splits[name], event.end.timestamp()
         times_s = [hold.due_s for stake in stakes.values() if (hold := stake.lasting)]
         times_s += [at.timestamp() for at in (event.due, *(step.until for step in event.steps))]
-        start_s = event.start.timestamp()
-        window = ShareWindow(start_s, min(max(calendar_s + within_s, *times_s), end_s), end_s)
+        window = replace(window_of(event), due_s=min(max(calendar_s + within_s, *times_s), end_s))
         return self._deals.talks(name, stakes, window, event.owed_w, now)
 
     def _mending(

@@ -10,9 +10,10 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.fleet.contact import CHECKED_SKEW_S, ShareWindow, SiteContact
+from wattlease.fleet.contact import CHECKED_SKEW_S, SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.entries import FleetAppend
+from wattlease.fleet.offers import window_of
 from wattlease.fleet.settlement import LoadsAtStart, shared_w
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.state import Split, Stake
@@ -185,8 +186,7 @@ class FleetRecorder:
             if page.start_load_w is not None:
                 loads.logged_w[site] = page.start_load_w
 
-        window = ShareWindow(*(at.timestamp() for at in (event.start, event.due, event.end)))
-        starts_from_s = floor(contact.start_s(window) - CHECKED_SKEW_S)
+        starts_from_s = floor(contact.start_s(window_of(event)) - CHECKED_SKEW_S)
         request = api.GetShareSeconds(
             self._sites.fleet, site, event.request.id, seconds.next_s, era, starts_from_s
         )

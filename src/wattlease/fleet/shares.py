@@ -12,7 +12,7 @@ from wattlease.fleet.contact import NEARLY_S, ShareWindow, SiteContact
 from wattlease.fleet.sites import Sites
 from wattlease.fleet.state import ShareHold
 from wattlease.model import api
-from wattlease.model.shares import HOLD_PREFIX, ShareState
+from wattlease.model.shares import HOLD_PREFIX, LIMIT_SUFFIX, ShareState
 from wattlease.model.timing import NEVER, LeaseTime
 
 LINGER_S = 0.25
@@ -154,4 +154,5 @@ def as_sent(
     deadline_s = min(window.due_s - start_s, LONGEST_DEADLINE_S)
     start = datetime.fromtimestamp(window.due_s - deadline_s + early_s, UTC)
     hold_s = window.end_s - window.due_s + late_s - early_s
+    name += LIMIT_SUFFIX * window.of_a_limit
     return api.EventRequest(name, deadline_s, hold_s, limit_mw=max(limit_w, 1.0) / 1e6, start=start)

@@ -6,13 +6,13 @@ that the other programmes are owed, together, at any moment of its window.
 
 from collections import defaultdict
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from wattlease.ledger.records import EventRecord
 from wattlease.model.api import EventRequest
 from wattlease.model.names import composed
-from wattlease.model.shares import HOLD_PREFIX
+from wattlease.model.shares import HOLD_PREFIX, LIMIT_SUFFIX, PADDING_S
 
 UNNAMED = ""
 FIRINGS = "\0"
@@ -47,7 +47,19 @@ def programme_of(event: EventRecord) -> str:
 
 
 def _is_share(request: EventRequest) -> bool:
-    return request.id.startswith(HOLD_PREFIX) and bool(request.limit_mw)
+    """Whether it is a hold for a fleet's drop."""
+    is_hold = request.id.startswith(HOLD_PREFIX) and bool(request.limit_mw)
+    return is_hold and not request.id.endswith(LIMIT_SUFFIX)
+
+
+def unpadded(hold: EventRecord) -> tuple[datetime, datetime]:
+    """The part of its window that is surely the fleet's, so that neighbours do not overlap it."""
+    padding = min(timedelta(seconds=PADDING_S), (hold.end - hold.due) / 3)
+    return hold.due + padding, hold.end - padding
+
+
+def _window(event: EventRecord) -> tuple[datetime, datetime]:
+    return unpadded(event) if _is_share(event.request) else (event.due, event.end)
 
 
 def adds_up(request: EventRequest) -> bool:
@@ -89,7 +101,7 @@ class OtherProgrammes:
         # A request that names no programme keeps its plain target. A firing goes on top of it.
         shared = {own, FIRINGS} if own == UNNAMED else {own}
         self._drops = [
-            SoldDrop.of(event, event.due, event.end, event.owed_w, drop_w)
+            SoldDrop.of(event, *_window(event), event.owed_w, drop_w)
             for event in events
             if programme_of(event) not in shared
             and event.target_w is not None
@@ -108,7 +120,7 @@ class OtherProgrammes:
 
     def stack(self, event: EventRecord) -> None:
         """Give a new event its target."""
-        event.stacked_w = self.most_w(event.due, event.end) if adds_up(event.request) else 0.0
+        event.stacked_w = self.most_w(*_window(event)) if adds_up(event.request) else 0.0
         event.target_w = event.request.target_w(event.baseline_w) - event.stacked_w
 
     def after_amendment_w(self, old: EventRecord, new: EventRecord, now: datetime) -> float:

@@ -15,6 +15,10 @@ from wattlease.model.views import ServerCounts
 
 HOLD_PREFIX = "fleet:"
 """The id of every hold begins with this."""
+LIMIT_SUFFIX = ":limit"
+"""The id of a hold ends with this if the fleet was asked for a limit, which adds to no drop."""
+PADDING_S = 2.0
+"""A fleet widens each window by up to this much, for the difference between calendars."""
 MAX_LIVE_HOLDS = 1000
 """Half of a site's live events, so that a fleet always leaves room for the site's own."""
 MOST_SKEW_S = 0.5

@@ -11,6 +11,7 @@ from wattlease.model.site import Site
 from wattlease.model.views import Status
 from wattlease.security.profile import Profile
 from wattlease.system import clock
+from wattlease_lab.checks.windows import BASELINE_S
 from wattlease_lab.driver.history import HistoryRecorder
 from wattlease_lab.driver.live import Tasks
 from wattlease_lab.driver.pipe import ClusterError
@@ -121,6 +122,11 @@ class Readers:
 def _ramp_up_s(site: Site) -> float:
     kinds = (site.type_named[server.type] for server in site.servers)
     return sum(kind.peak_w - kind.leaseless_cap_w for kind in kinds) / 1e6 / site.ramp_mw_per_s
+
+
+def has_a_baseline(status: Status) -> bool:
+    """A new site refuses drops until ten seconds are on record. A later range has other causes."""
+    return status.baseline_range_mw is None or (status.led_s or 0.0) > 2 * BASELINE_S
 
 
 def is_steady(status: Status) -> bool:

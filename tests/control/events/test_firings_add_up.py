@@ -54,13 +54,15 @@ def test_a_firing_and_a_drop_give_their_sum(live, called, programme, hall):
 
 
 @pytest.mark.parametrize("first", [{"drop_mw": 2 * MW}, {"limit_mw": 0.082}], ids=["drop", "limit"])
-def test_a_halls_drop_that_follows_what_the_baseline_shows_is_not_added_again(live, first):
+@pytest.mark.parametrize("hall", "01")
+def test_a_halls_drop_that_follows_what_the_baseline_shows_is_not_added_again(live, first, hall):
     reserve(live, hold_s=100)
     before_mw, shown = live.power_mw(), live.event("first", 10, 30, hall="0", **first)
     live.wait(25)
     call(live)
     live.wait(3)
-    assert live.event("next", 10, 80, drop_mw=2 * MW, hall="0").result == shown.result == "accepted"
+    following = live.event("next", 10, 60, 20, drop_mw=2 * MW, hall=hall)
+    assert following.result == shown.result == "accepted"
     live.wait(40)
     assert 3 * MW <= given_mw(live, before_mw, 20) < 3.5 * MW
 

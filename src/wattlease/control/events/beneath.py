@@ -11,6 +11,7 @@ from datetime import datetime, timedelta
 
 import numpy as np
 
+from wattlease.control.events.owing import HallsBefore
 from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.programmes import SoldDrop, sold_drops, together_w
 from wattlease.ledger.records import EventRecord, State
@@ -19,6 +20,8 @@ from wattlease.ledger.reserves import ReserveRecord
 BASELINE = timedelta(seconds=BASELINE_S)
 HALL = "\0"
 """Goes before a hall's name, where that stands among events' ids. No id begins so."""
+HELD_BACK = HALL * 2
+"""Stands there for what events were holding back in all the halls together."""
 
 
 @dataclass(frozen=True)
@@ -47,14 +50,15 @@ class Beneath:
         shares = (at for x in self.reserves if x.firing for at, _ in x.owed_mw(x.firing))
         return {*shares, *(at for drop in self.drops for at in (drop.since, drop.until))}
 
-    def shown_w(self, at: datetime, halls_w: dict[str, float]) -> dict[str, float]:
+    def shown_w(self, at: datetime, halls: HallsBefore) -> dict[str, float]:
         """What a baseline that ends then shows of each firing, and of each hall.
 
-        For a hall, that is the power that it would have drawn but for firings. `halls_w` has what
-        it did draw. A drop of the whole site needs no figure, since its target is a level.
+        For a hall, that is the power that it would have drawn but for firings. A drop of the whole
+        site needs no figure, since its target is a level.
         """
         shown_w = {x.firing.event: _mean_owed_w(x, at) for x in self.reserves if x.firing}
-        fired_w = sum(shown_w.values())
+        fired_w, halls_w = sum(shown_w.values()), halls.power_w
+        shown_w[HELD_BACK] = max(halls.held_back_w - fired_w, 0.0)
         shown_w |= {HALL + hall: power_w + fired_w for hall, power_w in halls_w.items()}
         for drop in self.drops:
             owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
@@ -74,12 +78,15 @@ class Beneath:
             sold_w, halls_w = together_w(drops), together_w(of_halls)
             sold_to_w = min(max(x.from_w - sold_w, x.owed_w - halls_w) for x in of_site)
             return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
+        lacking_w = 0.0
         for hall in sorted({drop.hall or "" for drop in of_halls}):
             its = [drop for drop in of_halls if drop.hall == hall]
             # A firing that has no figure for the hall is taken to show all of its drop.
             seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + hall, 0.0)
-            unshown_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
-        return baseline_w - unshown_w
+            lacking_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
+        # What one hall gave in the baseline is free for another's drop, once its own has ended.
+        beyond_w = max(together_w(of_halls) - shown_w.get(HELD_BACK, 0.0), 0.0)
+        return baseline_w - unshown_w - min(lacking_w, beyond_w)
 
 
 def _mean_owed_w(reserve: ReserveRecord, at: datetime) -> float:

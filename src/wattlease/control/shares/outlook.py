@@ -17,12 +17,14 @@ from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.programmes import OtherProgrammes
+from wattlease.ledger.programmes import OtherProgrammes, unpadded
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.share_views import share_state
 from wattlease.model import api, views
 from wattlease.model.shares import (
     HOLD_PREFIX,
+    LIMIT_SUFFIX,
+    PADDING_S,
     LogPlace,
     ShareQuote,
     SiteFacts,
@@ -34,8 +36,6 @@ from wattlease.model.timing import LONG_AGO, LeaseTime
 
 TYPICAL_DEADLINE_S = 10.0
 TYPICAL_HOLD_S = 3600.0
-PADDING_S = 2.0
-"""A fleet widens each window by up to this much, for the difference between calendars."""
 PRICES = 48
 HINTS_STAND_S_A_SERVER = 30e-6
 """Fifty times what it takes to renew them: 0.36 s at 12,000 servers, and 4.5 s at 150,000."""
@@ -117,9 +117,10 @@ class Outlooks:
         admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
         drop_w, limited_by = least_offer(each.offer() for each in admissions)
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
-        # A hold goes on top of what named programmes are owed, and is wider than this window.
-        since = event.due - timedelta(seconds=PADDING_S)
-        sold_w = self._named().most_w(since, event.end + timedelta(seconds=PADDING_S + QUOTED_S))
+        # A hold goes on top of what named programmes are owed. An urgent one comes a little later.
+        since, until = unpadded(event)
+        until += timedelta(seconds=QUOTED_S * (event.start <= at))
+        sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._named().most_w(since, until)
         drop_w = max(drop_w - sold_w, 0.0)
         limited_by += f"; other programmes are owed {watts(sold_w)}" * bool(sold_w)
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)

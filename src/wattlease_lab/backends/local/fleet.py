@@ -16,7 +16,7 @@ from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_clu
 from wattlease_lab.backends.local.fleet_controllers import FleetControllers
 from wattlease_lab.driver.joining import join_sites
 from wattlease_lab.driver.pipe import ClusterError, last_words
-from wattlease_lab.driver.readers import SITE_READS_PER_S, Readers
+from wattlease_lab.driver.readers import SITE_READS_PER_S, Readers, has_a_baseline
 from wattlease_lab.record import ProcessExit
 from wattlease_lab.scenario.fleets import FLEET_CONTROLLERS, FleetScenario, site_name
 from wattlease_lab.scenario.genesis import Genesis, fleet_of
@@ -60,6 +60,7 @@ class LocalFleet:
         """Return once every site is steady and has joined, and the fleet is steady too."""
         for readers in self.site_readers:
             await readers.until_steady(0, self.check)
+            await readers.until(has_a_baseline, 0, self.check)
         await join_sites(self.profile(), [site.profile() for site in self.sites])
         await self.readers.until_steady(0, self.check)
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from wattlease.client.blocking import Client
 from wattlease_lab.backends.local.cluster import LocalCluster, Options, open_cluster
-from wattlease_lab.driver.readers import Readers
+from wattlease_lab.driver.readers import Readers, has_a_baseline
 from wattlease_lab.scenario.fleets import FleetScenario, load_site_or_fleet
 from wattlease_lab.scenario.genesis import Genesis
 from wattlease_lab.scenario.schema import FaultKind, Scenario, load
@@ -42,6 +42,7 @@ async def open_steady(
     async with open_cluster(genesis, logs, options) as cluster:
         async with Readers(cluster.site, cluster.profile("read")) as readers:
             await readers.until_steady(0, cluster.check)
+            await readers.until(has_a_baseline, 0, cluster.check)
         await cluster.begin()
         yield cluster
 
