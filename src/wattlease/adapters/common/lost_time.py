@@ -17,6 +17,10 @@ PASSING_S = 30.0
 GAP_POLLS = 5
 """A takeover leaves a gap of these and some seconds. After one that is `PASSING_S` longer, every
 job counts as slowed in it. Overtime covers what a shorter one hides."""
+LATE_PASS_S = 5.0
+"""A pass that is this much later than its poll may have missed a short slowing."""
+KEPT_SPANS = 60
+"""Of a job's latest short slowings. Each takes a poll or more, and only a minute is asked for."""
 AHEAD_S = 300.0
 """An event is lent this far ahead, to spare the scheduler requests. Nothing is taken back."""
 RAMP_BACK_S = 60.0
@@ -75,6 +79,9 @@ class LostTime:
         self._gap_s = GAP_POLLS * poll_s + PASSING_S
         self._spans: dict[str, list[HoldSpan]] = {}
         self._slowed_since: dict[str, float] = {}
+        self._began_at, self._late_s = watched_at, poll_s + LATE_PASS_S
+        self._passing: dict[str, list[HoldSpan]] = {}
+        """By job id: when it was slowed, or not watched, too briefly for a loan."""
 
     @property
     def settled_at(self) -> float:
@@ -118,9 +125,29 @@ class LostTime:
         event = event_in_force(events, now)
         until = min(event.until, last + AHEAD_S) if event else now + 1
         self._note_slowed(affected, capped, last)
-        for id, since in self._slowed(jobs, limited, now).items():
+        slowed = self._slowed(jobs, limited, now)
+        for id, since in slowed.items():
             self.add([id], HoldSpan(max(since, event.since) if event else since, until))
+        self._note_passing(jobs, slowed, HoldSpan(last, now))
         self._watched_at = now
+
+    def unlent_s(self, id: str, since: float) -> float:
+        """What a job may have lost from then on, in spells too short for a loan.
+
+        An earlier adapter left no record of those, so all of its time counts.
+        """
+        spans = [HoldSpan(since, self._began_at), *self._passing.get(id, ())]
+        return sum(max(span.until - max(span.since, since), 0) for span in spans)
+
+    def _note_passing(self, jobs: Sequence[Borrower], lent: Collection[str], new: HoldSpan) -> None:
+        ids = {job.id for job in jobs}
+        self._passing = {id: spans for id, spans in self._passing.items() if id in ids}
+        if new.until - new.since <= self._late_s:
+            ids = set(self._slowed(jobs, True, new.until))
+        for id in ids.difference(lent):
+            spans = self._passing.get(id, [])
+            since = spans.pop().since if spans and spans[-1].until == new.since else new.since
+            self._passing[id] = [*spans, HoldSpan(since, new.until)][-KEPT_SPANS:]
 
     def guess(self, now: float, jobs: Sequence[Borrower]) -> None:
         """With no leader, leases lapse and pauses last, so any job may be losing time."""

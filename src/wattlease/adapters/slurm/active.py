@@ -58,7 +58,7 @@ class ActiveAdapter:
     def step(self, now: float) -> None:
         view = None
         with self._faults.trying("read_slurm", now):
-            view = self._look(now)
+            view = self._limits.with_notes(self._look(now))
         if view is None:
             self._faults.report(self._cluster, self._site, now)
         else:

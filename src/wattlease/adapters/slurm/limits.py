@@ -23,7 +23,7 @@ from wattlease.adapters.slurm.ports import (
     SlurmError,
     SlurmSilentError,
 )
-from wattlease.adapters.slurm.steps import own_end, step_requests
+from wattlease.adapters.slurm.steps import Overruns, own_end, step_requests
 from wattlease.adapters.slurm.view import SlurmView
 
 CHANGES_PER_PASS = 100
@@ -38,6 +38,7 @@ class Change(NamedTuple):
     of_steps: list[Callable[[], None]]
     of_job: list[JobChange]
     note: LoanNote
+    overrun_min: int
 
 
 def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
@@ -47,6 +48,7 @@ def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
     causes = {
         "its record cannot be read": job.unreadable,
         "a budget of minutes applies to it": _is_budgeted(job, policy),
+        "WaitTime is set": policy.kills_stragglers,
         "its reservation would be purged": (
             evicted and reservation is not None and "PURGE_COMP" in reservation.flags
         ),
@@ -68,8 +70,17 @@ class TimeLimits:
         self._refusals: Counter[str] = Counter()
         self._refused_at: dict[str, float] = {}
         self._fixed: set[str] = set()
+        self._overruns = Overruns()
         self._noted: dict[str, LoanNote] = {}
         """By job id, with the changes of this pass."""
+        self._erased: set[str] = set()
+
+    def with_notes(self, view: SlurmView) -> SlurmView:
+        """With those that an administrator has written over. `update` writes them again."""
+        bare = (job for job in view.jobs if job.id in self._noted and not note_of(job))
+        changes = {job.id: JobChange(with_note(job, self._noted[job.id])) for job in bare}
+        self._erased = set(changes)
+        return view.after(changes)
 
     def spared(self, view: SlurmView) -> set[str]:
         """The jobs that cannot be slowed without slowing one whose end cannot be moved."""
@@ -101,6 +112,7 @@ class TimeLimits:
         now, steps_of = view.now, defaultdict(list)
         for step in view.steps:
             steps_of[step.job].append(step)
+        self._overruns.count(view.steps, {job.id for job in jobs}, now)
         self._noted = {job.id: note for job in jobs if (note := note_of(job))}
         self._refusals = Counter({job.id: self._refusals[job.id] for job in jobs})
         self._refused_at = {id: at for id, at in self._refused_at.items() if now - at < RETRY_S}
@@ -144,14 +156,21 @@ class TimeLimits:
             owed = self._lost.debt(job.id, paid_until, now)
             return owed.minutes if owed else 0
 
-        of_steps = list(step_requests(self._slurm, job, steps, old.until, owed_min, watching, now))
+        unlent_s = partial(self._lost.unlent_s, job.id) if watching else None
+        of_steps = list(
+            step_requests(
+                self._slurm, job, steps, old.until, owed_min, unlent_s, self._overruns, now
+            )
+        )
+        overrun_min = self._overruns.minutes(job.id)
         limit_min = old.limit_min if may_stand is False else job.limit_min
         note = old._replace(limit_min=limit_min) if may_stand or job.limit_s < old.limit_s else old
         of_job, untried = [], job.id not in self._noted and _has_end(job, view)
-        if debt:
-            note, change = _loan(job, limit_min, note, debt, view)
+        if debt or overrun_min or (old.lent_min and _must_leave(job, 0, view)):
+            minutes, until = debt or Debt(0, old.until)
+            note, change = _loan(job, limit_min, note, Debt(minutes + overrun_min, until), view)
             of_job.append(change)
-        elif untried or note != old or limit_min != job.limit_min:
+        elif untried or note != old or limit_min != job.limit_min or job.id in self._erased:
             if untried and limit_min:  # Slurm has no way to ask whether it would take a raise.
                 trial = note._replace(limit_min=limit_min + 1)
                 of_job.append(JobChange(with_note(job, trial), trial.limit_min))
@@ -159,7 +178,8 @@ class TimeLimits:
         if not (of_steps or of_job):
             return None
         ends = [job.ends_at, view.evicted_at(job), *(own_end(x) - LEAST_OVERTIME_S for x in steps)]
-        return Change(min(ends) if debt else min(now, *ends), job, of_steps, of_job, note)
+        needed_by = min(ends) if debt else min(now, *ends)
+        return Change(needed_by, job, of_steps, of_job, note, overrun_min)
 
     def _make(self, change: Change, now: float) -> None:
         """Steps come first, so a death between the two can only give them too much."""
@@ -170,6 +190,7 @@ class TimeLimits:
             return
         if all(self._send(job, partial(self._slurm.change_job, job, x)) for x in change.of_job):
             del self._refusals[job.id]
+            self._overruns.pay(job.id, change.overrun_min)
             self._noted[job.id] = change.note
             if (limit_min := change.of_job[-1].limit_min) not in (None, job.limit_min):
                 self._log("limit_set", slurm_job=job.id, from_min=job.limit_min, to_min=limit_min)
@@ -205,20 +226,31 @@ def _has_end(job: QueueEntry, view: SlurmView) -> bool:
     return job.limit_min is not None or _is_evicted(job, view)
 
 
+def _must_leave(job: QueueEntry, more_min: int, view: SlurmView) -> bool:
+    """Whether its reservation is over, and would end it before its limit with these minutes.
+
+    Until it is over it may yet be extended, and `ResvOverRun` leaves us the time to wait and see.
+    """
+    own = view.reservation_named.get(job.reservation)
+    if own is None or view.now < own.ends_at or "PURGE_COMP" in own.flags:
+        return False
+    return view.evicted_at(job) < job.ends_at + view.policy.overtime_of(job) + 60 * more_min
+
+
 def _loan(
     job: QueueEntry, limit_min: int | None, note: LoanNote, debt: Debt, view: SlurmView
 ) -> tuple[LoanNote, JobChange]:
-    allowed_min, reservation = note.limit_min, None
-    own = view.reservation_named.get(job.reservation)
-    lent_end = job.ends_at + view.policy.overtime_of(job) + 60 * debt.minutes
-    if own and view.evicted_at(job) < lent_end and "PURGE_COMP" not in own.flags:
-        # Its reservation would end it first, so it leaves, and that end becomes its own limit.
+    lent_min, reservation = note.lent_min + debt.minutes, None
+    limit_min, allowed_min = (x and x + debt.minutes for x in (limit_min, note.limit_min))
+    if _must_leave(job, debt.minutes, view):
+        # The reservation's end, with all that the job has been lent, becomes its own limit.
+        own = view.reservation_named[job.reservation]
         ends_at = max(own.ends_at, view.evicted_at(job) - view.policy.overtime_of(job))
-        most_min = max(math.ceil((ends_at - job.started_at) / 60), job.least_limit_min, 1)
+        own_min = max(math.ceil((ends_at - job.started_at) / 60), job.least_limit_min, 1)
+        most_min = own_min + lent_min
         limit_min, allowed_min = (min(x or most_min, most_min) for x in (limit_min, allowed_min))
         # Some partitions take no job without a reservation, and a hold ends none.
         holds = (each for each in view.reservations if is_hold(each) and each.ends_at > view.now)
         reservation = next((hold.name for hold in holds), "")
-    limit_min, allowed_min = (x and x + debt.minutes for x in (limit_min, allowed_min))
-    note = LoanNote(note.lent_min + debt.minutes, debt.until, allowed_min)
+    note = LoanNote(lent_min, debt.until, allowed_min)
     return note, JobChange(with_note(job, note), limit_min, reservation)

@@ -226,6 +226,7 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
         has_our_prolog=bool(
             re.search(r"^PrologSlurmctld\S*\s*= .*wattlease", config, re.MULTILINE)
         ),
+        kills_stragglers=bool(re.search(r"^WaitTime\s*= [1-9]", config, re.MULTILINE)),
         overtime_s=overtime_s,
         partition_overtime_s=own_overtime_s,
         jobs_per_cpu={name: int(count) for name, how, count in sharing if how == "FORCE"},

@@ -156,6 +156,8 @@ class Policy(Struct, frozen=True):
     partition_overtime_s: dict[str, float] = field(default_factory=dict)
     """`OverTimeLimit`: the cluster's, and that of each partition which has its own."""
     has_our_prolog: bool = False
+    kills_stragglers: bool = False
+    """`WaitTime`: srun kills a step some time after its first task ends, by a timer of its own."""
     jobs_per_cpu: dict[str, int] = field(default_factory=dict)
     """For the partitions that have `OverSubscribe=FORCE`."""
     jobs_per_cpu_if_asked: dict[str, int] = field(default_factory=dict)
