@@ -19,23 +19,66 @@ FIRINGS = "\0"
 """Reserves' firings count as a programme of their own. No request can have this name."""
 
 
-class _SoldDrop(NamedTuple):
-    since: datetime
-    until: datetime
+class SoldDrop(NamedTuple):
+    """A part of an event's window in which its buyer is owed one drop."""
+
+    event: str
     programme: str
     hall: str | None
+    from_w: float
+    """The load that it counts from."""
+    since: datetime
+    until: datetime
+    owed_w: float
+    """The target, which also has what the drop is stacked on."""
     drop_w: float
+
+    @classmethod
+    def of(
+        cls, event: EventRecord, since: datetime, until: datetime, owed_w: float, drop_w: float
+    ) -> "SoldDrop":
+        request, from_w = event.request, event.baseline_w - (event.fallen_w or 0.0)
+        terms = request.id, programme_of(event), request.hall, from_w
+        return cls(*terms, since, until, owed_w, drop_w)
 
 
 def programme_of(event: EventRecord) -> str:
     return FIRINGS if event.reserve else composed(event.request.programme or UNNAMED)
 
 
+def _is_share(request: EventRequest) -> bool:
+    return request.id.startswith(HOLD_PREFIX) and bool(request.limit_mw)
+
+
+def adds_up(request: EventRequest) -> bool:
+    """No limit does, unless it is a fleet's share."""
+    return bool(request.drop_mw) or _is_share(request)
+
+
 def sold_w(event: EventRecord) -> float:
     """The drop that its own buyer is owed. A limit sells none, unless it is a fleet's share."""
-    if event.request.id.startswith(HOLD_PREFIX) and event.request.limit_mw:
-        return max(event.baseline_w - (event.fallen_w or 0.0) - event.owed_w, 0.0)
+    if _is_share(event.request):
+        return max(event.baseline_w - (event.fallen_w or 0.0) - event.stacked_w - event.owed_w, 0.0)
     return (event.request.drop_mw or 0.0) * 1e6
+
+
+def sold_drops(event: EventRecord) -> list[SoldDrop]:
+    """One for each target that an accepted event has had, by the terms that set that target."""
+    if event.target_w is None or event.request.rack:
+        return []
+    fallen_w, drops = event.fallen_w or 0.0, []
+    by_target_mw = {
+        terms.target_w - fallen_w * bool(terms.request.drop_mw): terms.request.drop_mw or 0.0
+        for terms in event.terms
+    }
+    for since, until, owed_w in event.spans():
+        drop_mw = by_target_mw.get(owed_w, sold_w(event) / 1e6)
+        if event.sold_mw:
+            drop_mw = next((mw for at, mw in reversed(event.sold_mw) if at < until), 0.0)
+        # Of a mandatory order, only the firm part is owed.
+        if (drop_w := min(drop_mw * 1e6, event.baseline_w - fallen_w - owed_w)) > 0:
+            drops.append(SoldDrop.of(event, since, until, owed_w, drop_w))
+    return drops
 
 
 class OtherProgrammes:
@@ -43,12 +86,12 @@ class OtherProgrammes:
 
     def __init__(self, request: EventRequest, events: Iterable[EventRecord]) -> None:
         own = composed(request.programme or UNNAMED)
-        # A reserve names no programme, so it shares one with the requests that name none.
+        # A request that names no programme keeps its plain target. A firing goes on top of it.
         shared = {own, FIRINGS} if own == UNNAMED else {own}
         self._drops = [
-            _SoldDrop(event.due, event.end, programme, event.request.hall, drop_w)
+            SoldDrop.of(event, event.due, event.end, event.owed_w, drop_w)
             for event in events
-            if (programme := programme_of(event)) not in shared
+            if programme_of(event) not in shared
             and event.target_w is not None
             and not (request.rack or event.request.rack)
             and (request.hall is None or event.request.hall in (None, request.hall))
@@ -60,12 +103,12 @@ class OtherProgrammes:
         drops = [x for x in self._drops if max(x.since, since) < min(x.until, until)]
         rises = {max(drop.since, since) for drop in drops}
         return max(
-            (_together_w(x for x in drops if x.since <= at < x.until) for at in rises), default=0.0
+            (together_w(x for x in drops if x.since <= at < x.until) for at in rises), default=0.0
         )
 
     def stack(self, event: EventRecord) -> None:
-        """Give a new event its target. Limits never add up."""
-        event.stacked_w = self.most_w(event.due, event.end) if event.request.drop_mw else 0.0
+        """Give a new event its target."""
+        event.stacked_w = self.most_w(event.due, event.end) if adds_up(event.request) else 0.0
         event.target_w = event.request.target_w(event.baseline_w) - event.stacked_w
 
     def after_amendment_w(self, old: EventRecord, new: EventRecord, now: datetime) -> float:
@@ -81,24 +124,20 @@ class OtherProgrammes:
         return max(old.stacked_w, self.most_w(old.end, new.end))
 
 
-def _together_w(drops: Iterable[_SoldDrop]) -> float:
+def sold_beside_shares(events: Iterable[EventRecord]) -> list[tuple[datetime, float]]:
+    """From each time on: what a site owes to named programmes and to reserves, together."""
+    drops = [x for event in events if programme_of(event) != UNNAMED for x in sold_drops(event)]
+    for place, drop in enumerate(drops):
+        if drop.programme == FIRINGS:  # Firings add to each other too.
+            drops[place] = drop._replace(programme=FIRINGS + drop.event)
+    edges = sorted({at for drop in drops for at in (drop.since, drop.until)})
+    return [(at, together_w(x for x in drops if x.since <= at < x.until)) for at in edges]
+
+
+def together_w(drops: Iterable[SoldDrop]) -> float:
     """A programme is owed its deepest drop of the site, or the sum of its halls' if more."""
     deepest_w: defaultdict[str, dict[str | None, float]] = defaultdict(dict)
     for drop in drops:
         by_hall_w = deepest_w[drop.programme]
         by_hall_w[drop.hall] = max(drop.drop_w, by_hall_w.get(drop.hall, 0.0))
     return sum(max(each_w.pop(None, 0.0), sum(each_w.values())) for each_w in deepest_w.values())
-
-
-def claiming_order(events: list[EventRecord]) -> list[int]:
-    """The indexes of overlapping events, in the order in which they claim the energy delivered.
-
-    Each programme's deepest drop goes first. Otherwise a second drop of an earlier programme, which
-    made the site give no more, would take the energy that the next programme has bought.
-    """
-    deepest: dict[tuple[str, str | None], int] = {}
-    for index in sorted(range(len(events)), key=lambda index: -sold_w(events[index])):
-        if sold_w(event := events[index]):
-            deepest.setdefault((programme_of(event), event.request.hall), index)
-    first = set(deepest.values()) if len({name for name, _ in deepest}) > 1 else set()
-    return sorted(range(len(events)), key=lambda index: index not in first)
