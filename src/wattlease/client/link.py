@@ -20,7 +20,7 @@ from wattlease.model.api import FinishJob, ReportOccupancy, Request, ReserveStar
 
 _LATER_FIELDS: dict[type, tuple[str, ...]] = {
     FinishJob: ("servers",),
-    ReserveStart: ("full_speed", "server_share"),
+    ReserveStart: ("full_speed", "server_share", "names", "running"),
     ReportOccupancy: ("gate_open",),
 }
 """Left out unless they are set: during an upgrade a controller that lacks them would refuse."""

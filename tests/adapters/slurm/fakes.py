@@ -22,6 +22,7 @@ from wattlease.adapters.slurm.ports import (
 from wattlease.adapters.slurm.rules import slurm_settings
 from wattlease.api.errors import ApiError
 from wattlease.ledger.job_book import is_next_revision
+from wattlease.ledger.records import FORMAT
 from wattlease.model.site import Server, ServerType, Site, Workload
 from wattlease.model.views import Hold, Holds, Page, Reservation
 
@@ -243,6 +244,9 @@ class FakeCluster:
 
     def __init__(self, slurm: FakeSlurm) -> None:
         self.standing_limits = []
+        self.format = FORMAT
+        self.named: list[tuple[tuple[str, ...], bool]] = []
+        """Of the questions that named servers: those, and whether the job was running."""
         self._slurm = slurm
         self.views: dict[str, SimpleNamespace] = {}
         self.windows: list[tuple[float, float]] = []
@@ -312,7 +316,10 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        return SimpleNamespace(at=at, events=events, standing_limits=self.standing_limits)
+        versions = SimpleNamespace(format=self.format)
+        return SimpleNamespace(
+            at=at, events=events, standing_limits=self.standing_limits, versions=versions
+        )
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()
@@ -359,7 +366,17 @@ class FakeCluster:
         view.state = view.state if servers else "stopping"
         self._reach()
 
-    def reserve_start(self, workload, servers, full_speed=False, server_share=None, **terms):
+    def reserve_start(
+        self,
+        workload,
+        servers,
+        full_speed=False,
+        server_share=None,
+        names=(),
+        running=False,
+        **terms,
+    ):
+        self.named += [(names, running)] * bool(names)
         self.asked.append((servers, *terms.values(), *["full speed"] * full_speed))
         if self.grants == 0 or servers > self.most_servers:
             return Reservation(False, "no room")

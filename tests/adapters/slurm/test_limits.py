@@ -6,7 +6,7 @@ from tests.adapters.slurm.fakes import DAY_S, EPOCH, OVERTIME_S, World, policy
 from tests.api.fakes import STANDING
 from wattlease.adapters.common.lost_time import AHEAD_S
 from wattlease.adapters.slurm.ports import JobStep, SlurmSilentError
-from wattlease.adapters.slurm.steps import STEP_OVERTIME_S, own_min
+from wattlease.adapters.slurm.steps import own_min
 from wattlease.api.errors import ApiError
 
 NEVER = "wattlease:pause=never"
@@ -34,7 +34,7 @@ def test_a_steps_own_limit_is_moved_by_the_time_lost(world):
     assert list(map(own_min, world.slurm.steps())) == [11, 17] and limits(world) == [None]
     while world.running():
         world.run()
-    assert world.slurm.now - EPOCH == pytest.approx(11 * 60 + STEP_OVERTIME_S, abs=2)
+    assert world.slurm.now - EPOCH == pytest.approx(11 * 60 + 3, abs=2)
 
 
 def test_a_step_that_begins_in_time_that_was_lent_ahead_gets_that_time_too(world):
@@ -66,7 +66,7 @@ def test_a_booking_can_still_slow_a_job_that_begins_a_heterogeneous_step_with_a_
     assert world.registered() == counted == [("slurm:1", "g1", "g2", "slice")]
     while world.running():
         world.run()
-    assert world.slurm.now - EPOCH == pytest.approx(60 * 60 + STEP_OVERTIME_S, abs=2)
+    assert world.slurm.now - EPOCH == pytest.approx(60 * 60, abs=2)
 
 
 def test_every_component_is_lent_time_when_one_is_slowed(world):

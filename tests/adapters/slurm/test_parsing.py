@@ -109,6 +109,12 @@ def test_who_may_preempt_whom_is_read():
     assert parsing.qos_preemption("normal|\nowner|guest,normal\n") == {"owner": {"guest", "normal"}}
 
 
+@pytest.mark.parametrize("wait_s", [0, 30])
+def test_wait_time_is_read(wait_s):
+    policy = parsing.policy(f"{CONFIG}WaitTime                = {wait_s} sec\n", PARTITIONS, "")
+    assert policy.kills_stragglers == bool(wait_s)
+
+
 def test_grace_times_are_read_from_partitions_and_qos():
     listing = "normal||00:00:00\nguest||1-00:02:03\nowner|guest|00:01:00\n"
     assert parsing.qos_grace_s(listing) == {"guest": 86_523, "owner": 60}

@@ -31,13 +31,16 @@ def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights(wor
 NEVER = {"comment": "wattlease:pause=never"}
 
 
-@pytest.mark.parametrize("other", [NEVER, {"state": "SUSPENDED"}])
-def test_a_job_that_allows_no_slices_is_left_alone_and_offers_allow_for_its_share(world, other):
+@pytest.mark.parametrize(("other", "share"), [(NEVER, 0.75), ({"state": "SUSPENDED"}, 1)])
+def test_a_job_that_allows_no_slices_is_left_alone_and_offers_allow_for_its_share(
+    world, other, share
+):
+    """A suspended job resumes when the other ends, and then has the node to itself."""
     world.slurm.add(1, "g1", "g2", cpus=2)
     world.slurm.add(2, "g2", cpus=3, **other)
     world.run()
     assert world.sliced() == {"g1": ["1"], "g2": ["1"]}
-    assert [specs(world)[x,].tenants.unsliced_share for x in ("g1", "g2")] == [0, 0.75]
+    assert [specs(world)[x,].tenants.unsliced_share for x in ("g1", "g2")] == [0, share]
 
 
 @pytest.mark.parametrize("other", [NEVER, {"state": "SUSPENDED"}, {"preempted": True}])

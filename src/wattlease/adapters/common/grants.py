@@ -18,6 +18,8 @@ def is_granted(request: ReserveStart, cluster: ClusterApi, log: LogPort) -> bool
             shares=request.shares,
             full_speed=request.full_speed,
             server_share=request.server_share,
+            names=request.names,
+            running=request.running,
         ).granted
     except ApiError as error:
         if error.code != "invalid":

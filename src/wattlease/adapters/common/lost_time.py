@@ -79,6 +79,8 @@ class LostTime:
         self._gap_s = GAP_POLLS * poll_s + PASSING_S
         self._spans: dict[str, list[HoldSpan]] = {}
         self._slowed_since: dict[str, float] = {}
+        self.paused: set[str] = set()
+        """The servers of the jobs that the leader was pausing, when it was last asked."""
         self._began_at, self._late_s = watched_at, poll_s + LATE_PASS_S
         self._passing: dict[str, list[HoldSpan]] = {}
         """By job id: when it was slowed, or not watched, too briefly for a loan."""
@@ -99,6 +101,8 @@ class LostTime:
         """Find out from the leader which jobs it slows, and note what they lose."""
         status = cluster.status()
         affected = external_jobs(cluster, prefix, affected=True) if jobs else []
+        pausing = (job for job in affected if job.action in ("pausing", "paused"))
+        self.paused = {server for job in pausing for server in job.servers}
         events = event_spans(status, now)
         # An event caps the servers of jobs that the cluster has not been told of.
         limited = bool(event_in_force(events, now)) or has_standing_limit(status)

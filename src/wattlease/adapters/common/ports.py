@@ -71,6 +71,8 @@ class ClusterApi(Protocol):
         shares: bool = False,
         full_speed: bool = False,
         server_share: float | None = None,
+        names: Sequence[str] = (),
+        running: bool = False,
     ) -> Reservation: ...
 
 

@@ -5,6 +5,7 @@ from contextlib import suppress
 from wattlease.adapters.common.faults import Faults
 from wattlease.adapters.common.lost_time import LostTime
 from wattlease.adapters.common.ports import ClusterApi, Needed
+from wattlease.adapters.slurm.full_speed import FullSpeed
 from wattlease.adapters.slurm.gate import ReservationGate
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.limits import TimeLimits
@@ -42,11 +43,11 @@ class ActiveAdapter:
         self._faults = faults
         self._registry = SlurmRegistry(site, rules, cluster, log)
         self._gate = ReservationGate(slurm, log)
-        self._grants = StartGrants(site, rules, cluster, log)
-        self._starts = Starts(site, slurm, self._gate, self._grants, log)
-        self._permits = Permits(slurm, self._grants, log)
         self._lost = LostTime(settled_at, settings.poll_s)
         self._limits = TimeLimits(slurm, self._lost, log)
+        self._grants = StartGrants(site, rules, FullSpeed(self._limits), cluster, log)
+        self._starts = Starts(site, slurm, self._gate, self._grants, log)
+        self._permits = Permits(slurm, self._grants, log)
         self._policy: tuple[float, Policy] | None = None
         self.heard_at = now
         """When a leader last took a report."""
@@ -94,14 +95,16 @@ class ActiveAdapter:
                 holds = self._starts.hold(needed, view)
             with trying("permit_starts", now):
                 view = view.after(self._permits.give(view, ours, needed.spans))
-            with trying("judge_raises", now):
-                raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
         ours = view.on(self._site.index_of.keys())
         with trying("read_status", now):
             # A second wait for a cluster that does not answer would cost us the seat.
             if needed or self._faults.refused("report"):
                 unknown = self._registry.unregistered(view.free_at)
                 status = self._lost.ask(self._cluster, PREFIX, ours, unknown, now)
+        if needed and status is not None:
+            self._grants.hear(status, self._registry.unshared(self._lost.paused))
+            with trying("judge_raises", now):
+                raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
         with trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, ours)
@@ -126,5 +129,5 @@ class ActiveAdapter:
         starts, untried = self._starts, self._limits.untried(view, ours)
         untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
         spared = self._limits.spared(view)
-        running = RunningJobs(view.jobs, view.ending, spared, starts.in_event)
+        running = RunningJobs(view.jobs, view.ending, spared, starts.in_event, self._lost.paused)
         self._registry.follow(running, untried, starts.starting, starts.next_at, view.now)

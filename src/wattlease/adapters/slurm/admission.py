@@ -16,7 +16,7 @@ from wattlease.adapters.slurm.availability import NodeAvailability
 from wattlease.adapters.slurm.gate import ReservationGate, is_let_in
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import NodeHold, is_place
-from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation
+from wattlease.adapters.slurm.ports import QueueEntry, Slurm, SlurmReservation, nodes_of
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import TURN_S, Turn, Turns
 from wattlease.adapters.slurm.view import SlurmView
@@ -31,10 +31,6 @@ _WAITS_FOR_NODES = re.compile(
     "None|Resources|Priority|Reservation|ReqNodeNotAvail|Nodes required for job"
     "|Required nodes|.*topology"  # From 26.05, in place of `Resources`.
 )
-
-
-def _nodes_of(jobs: list[QueueEntry]) -> set[str]:
-    return {node for job in jobs for node in job.nodes}
 
 
 @dataclass
@@ -56,6 +52,8 @@ class QueueAdmission:
     """Those that Slurm has to be told of."""
     refused: bool = False
     _place_count: int = 0
+    _halted: bool = False
+    """A job waits for those before it to start. Later grants would keep it waiting for ever."""
 
     def walk(self, pending: list[QueueEntry]) -> None:
         for turn in self.turns.open.values():
@@ -102,7 +100,9 @@ class QueueAdmission:
         pushed = self.suspensions.pushed_by(job) if held else []
         if pushed and self._is_movable(job) and self._start_by_pushing(job, pushed, barred):
             return True
-        barred |= _nodes_of(pushed)
+        barred |= nodes_of(pushed)
+        if held and not job.exclusive:
+            barred |= self._apart(job, barred)
         nodes = self.availability.open_to(job, barred)
         if held and not job.exclusive and not sliceable.isdisjoint(nodes):
             # A job that it joins may no longer be sliced, so it joins none unless it has to.
@@ -111,7 +111,10 @@ class QueueAdmission:
                 barred, nodes = barred | sliceable, others
         preempts = not nodes
         if preempts and not (nodes := self.availability.preemptible(job, barred)):
-            return (held and self._start_in_magnet(job, _nodes_of(pushed))) or self._keep_place(job)
+            return (held and self._start_in_magnet(job, nodes_of(pushed))) or self._keep_place(job)
+        if held and (self._halted or self.grants.must_see_others_start(job, self.view)):
+            self.refused = self._halted = True
+            return self._wait(job, nodes)
         if held and not self._is_movable(job):
             return self._open_nodes(job, nodes, preempts) or self._wait(job, nodes)
         if held:
@@ -124,6 +127,13 @@ class QueueAdmission:
         self.turns.give(Turn(job, nodes[: job.node_count], now, held, preempts))
         self.availability.take(job, nodes[: job.node_count])
         return True
+
+    def _apart(self, job: QueueEntry, barred: set[str]) -> set[str]:
+        """The nodes from which full speed would spread, if it can start without them."""
+        spreading = self.grants.full_speed.spreads_on(job, self.view)
+        closed = self.registered.sliceable if self.holding else set()
+        fits = spreading and self.availability.open_to(job, barred | spreading | closed)
+        return spreading if fits else set()
 
     def _wait(self, job: QueueEntry, nodes: list[str]) -> bool:
         return (self.holding or self._has_place(nodes)) and self._keep_place(job)
@@ -151,9 +161,12 @@ class QueueAdmission:
                     return self._open_nodes(job, nodes, False)
         return False
 
+    def _few(self, job: QueueEntry, nodes: list[str], preempts: bool) -> list[str]:
+        return nodes[: job.node_count] if preempts else self.availability.fewest(job, nodes)
+
     def _open_nodes(self, job: QueueEntry, nodes: list[str], preempts: bool) -> bool:
         """Take nodes out of the holds for one turn, and leave the job as it is."""
-        few = nodes[: job.node_count] if preempts else self.availability.fewest(job, nodes)
+        few = self._few(job, nodes, preempts)
         if not self.grants.granted_nodes(job, few, self.view):
             self.turns.refuse(job, self.view.now)
             self.refused = True
@@ -166,19 +179,19 @@ class QueueAdmission:
         self, job: QueueEntry, pushed: list[QueueEntry], barred: set[str]
     ) -> bool:
         """If it has no other nodes, ask for its victims too, as jobs that end so much later."""
-        availability, now, sparing = self.availability, self.view.now, barred | _nodes_of(pushed)
+        availability, now, sparing = self.availability, self.view.now, barred | nodes_of(pushed)
         if availability.open_to(job, sparing) or availability.preemptible(job, sparing):
             return False
         nodes = availability.preemptible(job, barred)
-        staying = _nodes_of([x for x in self.view.jobs if not self.view.policy.may_preempt(job, x)])
+        staying = nodes_of([x for x in self.view.jobs if not self.view.policy.may_preempt(job, x)])
         nodes.sort(key=lambda node: (node not in job.required, node in staying, node in sparing))
         chosen = set(nodes[: job.node_count])
         victims = [victim for victim in pushed if not chosen.isdisjoint(victim.nodes)]
         if not victims:
             return False
         left_s = max(min(victim.ends_at - now, victim.limit_s) for victim in victims)
-        taken = _nodes_of(victims) | chosen
-        question = self.grants.question(job, taken, len(taken), True, self.view)
+        taken = nodes_of(victims) | chosen
+        question = self.grants.question_on(job, taken, True, self.view)
         if question is None or not self.grants.granted(
             job, question._replace(pause="never", for_s=question.for_s + left_s), now
         ):
@@ -209,11 +222,19 @@ class QueueAdmission:
             return question is not None and grants.granted(job, question, now)
 
         least = grants.question(job, nodes, job.node_count, shares, self.view)
-        if least is not None and grants.is_worth_asking(least, now):
+        spreading = grants.full_speed.spreads_on(job, self.view)
+        if least is not None and not spreading.isdisjoint(nodes):
+            few = self._few(job, nodes, preempts)
+            if (exact := grants.question_on(job, few, shares, self.view)) and grants.granted(
+                job, exact, now
+            ):
+                return self.availability.within_reach(job) - set(few)
+        elif least is not None and grants.is_worth_asking(least, now):
             possible = self.availability.ever_open_to(job, barred)
             most = int(min(self._most_nodes(job), len(possible)))
             if granted(most):
-                return barred
+                # A node that is full now may have room for it by the time that Slurm looks.
+                return barred if job.exclusive else barred | spreading
             few = nodes if preempts else self.availability.fewest(job, nodes)
             # A job that gave a range takes the most that it can, which is its owner's choice.
             if len(few) < most and job.most_nodes <= job.node_count and granted(len(few)):

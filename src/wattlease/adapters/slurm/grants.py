@@ -6,12 +6,14 @@ from typing import NamedTuple
 
 from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
 from wattlease.adapters.slurm.limits import why_unlendable
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
-from wattlease.model.api import GRANT_LIFE_S, ExternalPause, ReserveStart
+from wattlease.model.api import GRANT_LIFE_S, NAMED_STARTS_FROM_FORMAT, ExternalPause, ReserveStart
 from wattlease.model.site import Site
+from wattlease.model.views import Status
 
 ASK_AGAIN_S = 5.0
 
@@ -23,6 +25,8 @@ class Question(NamedTuple):
     for_s: float
     shares: bool
     full_speed: bool
+    names: tuple[str, ...] = ()
+    running: bool = False
 
     def exceeds(self, other: "Question") -> bool:
         alike = self._replace(servers=other.servers, for_s=other.for_s) == other
@@ -30,7 +34,10 @@ class Question(NamedTuple):
 
 
 class StartGrants:
-    def __init__(self, site: Site, rules: JobRules, cluster: ClusterApi, log: LogPort) -> None:
+    def __init__(
+        self, site: Site, rules: JobRules, full_speed: FullSpeed, cluster: ClusterApi, log: LogPort
+    ) -> None:
+        self.full_speed = full_speed
         self._site = site
         self._rules = rules
         self._cluster = cluster
@@ -38,7 +45,16 @@ class StartGrants:
         self._refused_at: dict[Question, float] = {}
         self._granted_at: dict[str, float] = {}
         """By handle, until the job must have been seen to start."""
+        self._starting: dict[str, QueueEntry] = {}
+        """The same jobs."""
         self._registering = False
+        self._takes_names = False
+        self.unjoinable: set[str] = set()
+        """A job that started on one of these could be registered only by thawing another."""
+
+    def hear(self, status: Status, unjoinable: set[str]) -> None:
+        versions, self.unjoinable = status.versions, unjoinable
+        self._takes_names = versions is not None and versions.format >= NAMED_STARTS_FROM_FORMAT
 
     def begin_pass(self, holding: bool, registering: bool, now: float) -> None:
         """Unless the cluster is `registering` our jobs, it can only cap those that start.
@@ -49,6 +65,7 @@ class StartGrants:
         self._granted_at = {
             x: at for x, at in self._granted_at.items() if now - at < 2 * GRANT_LIFE_S
         }
+        self._starting = {x: job for x, job in self._starting.items() if x in self._granted_at}
         recent = {each: at for each, at in self._refused_at.items() if 0 <= now - at < ASK_AGAIN_S}
         self._refused_at = {} if holding else recent
 
@@ -68,6 +85,38 @@ class StartGrants:
         for_s = view.policy.longest_run_s(job)
         return Question(spec.workload, servers, pause, for_s, shares, full_speed)
 
+    def question_on(
+        self, job: QueueEntry, nodes: Collection[str], shares: bool, view: SlurmView
+    ) -> Question | None:
+        """For a job that will have just these nodes."""
+        servers = sum(node in self._site.index_of for node in nodes)
+        return self._with_spread(self.question(job, nodes, servers, shares, view), job, nodes, view)
+
+    def _with_spread(
+        self, question: Question | None, job: QueueEntry, nodes: Collection[str], view: SlurmView
+    ) -> Question | None:
+        if question is None or not (spread := self.full_speed.spread_to(job, nodes, view)):
+            return question
+        return self._named(self._at_worst(spread, question.for_s, True, True), spread)
+
+    def _named(
+        self, question: Question | None, nodes: Collection[str], running: bool = False
+    ) -> Question | None:
+        """Until an upgrade is finished, the leader has to assume the worst servers instead."""
+        if question is None or not self._takes_names:
+            return question
+        names = sorted(node for node in nodes if node in self._site.index_of)
+        return question._replace(names=tuple(names), running=running)
+
+    def must_see_others_start(self, job: QueueEntry, view: SlurmView) -> bool:
+        """What its start would cost depends on where Slurm puts a job that was granted before."""
+        unseen = (
+            other
+            for handle, other in self._starting.items()
+            if handle not in view.handles and view.now - self._granted_at[handle] <= GRANT_LIFE_S
+        )
+        return could_meet(job, unseen, view)
+
     def is_worth_asking(self, question: Question, now: float) -> bool:
         refusals = sum(at == now for at in self._refused_at.values())
         return refusals < REFUSALS_PER_PASS and not any(map(question.exceeds, self._refused_at))
@@ -75,7 +124,7 @@ class StartGrants:
     def granted(self, job: QueueEntry, question: Question, now: float) -> bool:
         if granted := self.is_worth_asking(question, now) and self._ask(question, now):
             self._rules.granted(job, question.pause)
-            self._granted_at[job.handle] = now
+            self._granted_at[job.handle], self._starting[job.handle] = now, job
         return granted
 
     def was_granted(self, job: QueueEntry) -> bool:
@@ -86,23 +135,27 @@ class StartGrants:
     def may_start(self, job: QueueEntry, view: SlurmView) -> bool:
         """For one that Slurm has given nodes, though it had no grant."""
         shares = any(x.id != job.id and not set(x.nodes).isdisjoint(job.nodes) for x in view.jobs)
-        servers = sum(node in self._site.index_of for node in job.nodes)
-        question = self.question(job, job.nodes, servers, shares, view)
+        if shares and not self.unjoinable.isdisjoint(job.nodes):
+            return False
+        question = self.question_on(job, job.nodes, shares, view)
         return question is None or self.granted(job, question, view.now)
 
     def granted_nodes(self, job: QueueEntry, nodes: Collection[str], view: SlurmView) -> bool:
         """Whether these nodes may be opened to this job, and to any other that Slurm puts there."""
         shares = not view.free_at.keys().isdisjoint(nodes)
-        question = self._at_worst(nodes, math.inf, shares, True)
+        question = self._with_spread(
+            self._at_worst(nodes, math.inf, shares, True), job, nodes, view
+        )
         if question is None:
             return True
         if granted := self.is_worth_asking(question, view.now) and self._ask(question, view.now):
-            self._granted_at[job.handle] = view.now
+            self._granted_at[job.handle], self._starting[job.handle] = view.now, job
         return granted
 
     def may_run_on(self, job: QueueEntry, for_s: float, view: SlurmView) -> bool:
         """Whether a job that is running may do so for this long from now."""
-        question = self._at_worst(job.nodes, for_s, True, bool(why_unlendable(job, view)))
+        as_new = self._at_worst(job.nodes, for_s, True, bool(why_unlendable(job, view)))
+        question = self._named(as_new, job.nodes, running=True)
         return question is None or self._ask(question, view.now)
 
     def _at_worst(
@@ -117,9 +170,11 @@ class StartGrants:
         return Question(hungriest, len(kinds), "never", for_s, shares, full_speed)
 
     def _ask(self, question: Question, now: float) -> bool:
-        workload, servers, pause, for_s, shares, full_speed = question
+        workload, servers, pause, for_s, shares, full_speed, names, running = question
         limit_s = for_s if 0 < for_s < math.inf else None
-        request = ReserveStart(workload, servers, pause, limit_s, shares, full_speed)
+        request = ReserveStart(
+            workload, servers, pause, limit_s, shares, full_speed, names=names, running=running
+        )
         granted = is_granted(request, self._cluster, self._log)
         if not granted:
             self._refused_at[question] = now

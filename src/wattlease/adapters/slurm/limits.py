@@ -22,6 +22,7 @@ from wattlease.adapters.slurm.ports import (
     Slurm,
     SlurmError,
     SlurmSilentError,
+    nodes_of,
 )
 from wattlease.adapters.slurm.steps import Overruns, own_end, step_requests
 from wattlease.adapters.slurm.view import SlurmView
@@ -70,6 +71,7 @@ class TimeLimits:
         self._refusals: Counter[str] = Counter()
         self._refused_at: dict[str, float] = {}
         self._fixed: set[str] = set()
+        self._fixed_in: tuple[SlurmView, set[str]] | None = None
         self._overruns = Overruns()
         self._noted: dict[str, LoanNote] = {}
         """By job id, with the changes of this pass."""
@@ -84,14 +86,20 @@ class TimeLimits:
 
     def spared(self, view: SlurmView) -> set[str]:
         """The jobs that cannot be slowed without slowing one whose end cannot be moved."""
-        reasons = {job.id: self._why_fixed(job, view) for job in view.jobs}
-        fixed = {id for id, why in reasons.items() if why}
-        for id in fixed - self._fixed:
-            self._log("cannot_lend", slurm_job=id, why=reasons[id])
-        self._fixed = fixed
-        tied = view.with_components([job for job in view.jobs if job.id in fixed])
-        nodes = {node for job in view.jobs if job.id in tied for node in job.nodes}
+        nodes = self.fixed_nodes(view)
         return {job.id for job in view.jobs if not nodes.isdisjoint(job.nodes)}
+
+    def fixed_nodes(self, view: SlurmView) -> set[str]:
+        """Those of the jobs whose ends cannot be moved, and of their other components."""
+        if self._fixed_in is None or self._fixed_in[0] is not view:
+            reasons = {job.id: self._why_fixed(job, view) for job in view.jobs}
+            fixed = {id for id, why in reasons.items() if why}
+            for id in fixed - self._fixed:
+                self._log("cannot_lend", slurm_job=id, why=reasons[id])
+            self._fixed = fixed
+            tied = view.with_components([job for job in view.jobs if job.id in fixed])
+            self._fixed_in = view, nodes_of(job for job in view.jobs if job.id in tied)
+        return self._fixed_in[1]
 
     def untried(self, view: SlurmView, jobs: list[QueueEntry]) -> set[str]:
         """Those of which it is not yet known whether Slurm would take a loan."""
@@ -129,6 +137,7 @@ class TimeLimits:
         for change in changes[:CHANGES_PER_PASS]:
             self._make(change, now)
         self._lost.keep_only({job.id: self._note(job).until for job in limited}, now)
+        self._fixed_in = None  # Slurm may have refused some.
         return bool(changes)
 
     def _why_fixed(self, job: QueueEntry, view: SlurmView) -> str | None:

@@ -4,8 +4,8 @@ A job that has its nodes to itself is one job to the cluster, for each hall and 
 One that shares a node, or is heterogeneous, is a tenant on each of its nodes.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -30,7 +30,9 @@ class RunningJobs:
     spared: Collection[str]
     """The ids of those that must not be slowed."""
     holding: bool
-    """An event is near or in force, so no job may be thawed."""
+    """An event is near or in force, or a reserve is armed, so no job may be thawed."""
+    paused: Set[str] = frozenset()
+    """The servers whose jobs are being paused at this moment."""
 
 
 def named_jobs(spec: JobSpec) -> Collection[str]:
@@ -81,21 +83,26 @@ class SlurmParts:
 
 
 class _Crowd:
-    """How many jobs each node has, and how many CPUs they take."""
+    """How many jobs each node has, and how many CPUs they take, by whether suspended."""
 
     def __init__(self, jobs: list[QueueEntry]) -> None:
-        self._jobs = Counter(node for job in jobs for node in job.nodes)
-        self._cpus = dict.fromkeys(self._jobs, 0.0)
+        self._jobs = Counter((node, job.suspended) for job in jobs for node in job.nodes)
+        self._cpus: dict[tuple[str, bool], float] = defaultdict(float)
         for job in jobs:
             for node in job.nodes:
-                self._cpus[node] += job.cpus / len(job.nodes)
+                self._cpus[node, job.suspended] += job.cpus / len(job.nodes)
 
     def shared_nodes(self) -> Iterator[str]:
-        return (node for node, count in self._jobs.items() if count > 1)
+        return (x for x, _ in self._jobs if self._jobs[x, False] + self._jobs[x, True] > 1)
 
     def share(self, job: QueueEntry, node: str) -> float:
-        """At least an equal one, since a job with few CPUs may have a GPU."""
-        return max(job.cpus / len(job.nodes) / max(self._cpus[node], 1), 1 / self._jobs[node])
+        """At least an equal one, since a job with few CPUs may have a GPU.
+
+        A suspended job dilutes no other's. It resumes with no grant, in the place of some that run.
+        """
+        groups = (node, False), (node, job.suspended)
+        cpus, jobs = max(self._cpus[x] for x in groups), max(self._jobs[x] for x in groups)
+        return max(job.cpus / len(job.nodes) / max(cpus, 1), 1 / jobs)
 
 
 def _by_their_ids(sliced: list[Tenant], others: list[Tenant]) -> Tenants:
@@ -114,19 +121,23 @@ def _kept(running: RunningJobs, registered: Collection[JobPart]) -> Iterator[Job
     """The parts that may not be let go, on those servers where one of their jobs still is.
 
     Letting go thaws every job of a part. So it waits for the end of an event, and for a job that
-    has been told to end. It does not wait if a job there must not be slowed.
+    has been told to end. It does not wait if a job there must not be slowed. Nor does it where it
+    would thaw nothing, and the part says too little: of a job that has joined it, or by `never`.
     """
     nodes_of = {job.id: job.nodes for job in (*running.jobs, *running.ending)}
     ending = {job.id for job in running.ending}
     spared_nodes = {node for id in running.spared for node in nodes_of.get(id, ())}
+    shared = set(_Crowd(running.jobs).shared_nodes())
     for part in registered:
         ids = set(named_jobs(part.spec))
-        if not (running.holding or ids & ending):
+        in_use = set[str]().union(*(nodes_of.get(id, ()) for id in ids))
+        joined = not (part.spec.tenants or shared.isdisjoint(in_use))
+        outdated = part.spec.pause == "never" or (joined and running.paused.isdisjoint(in_use))
+        if not ((running.holding and not outdated) or ids & ending):
             continue
         if ids.intersection(running.spared) or (
             part.spec.tenants and spared_nodes & {*part.servers}
         ):
             continue
-        in_use = set[str]().union(*(nodes_of.get(id, ()) for id in ids))
         if servers := tuple(server for server in part.servers if server in in_use):
             yield part._replace(servers=servers)

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterable
 from typing import Protocol
 
 from msgspec import Struct, field
@@ -92,6 +92,10 @@ class QueueEntry(Struct, frozen=True):
         where = self.partitions, self.reservation, self.required, self.excluded
         whose = self.user, self.qos, self.comment, self.het_id
         return size, where, whose, self.exclusive, self.oversubscribes, self.features, self.gres
+
+
+def nodes_of(jobs: Iterable[QueueEntry]) -> set[str]:
+    return {node for job in jobs for node in job.nodes}
 
 
 class JobStep(Struct, frozen=True):

@@ -20,6 +20,11 @@ class SlurmRegistry(Registry):
         self._comments: dict[str, str] = {}
         """By job id, as last read."""
 
+    def unshared(self, servers: set[str]) -> set[str]:
+        """Those of them that are registered to one job alone, and so can take no tenant."""
+        whole = (part for part in self._registered.values() if not part.spec.tenants)
+        return {server for part in whole for server in servers.intersection(part.servers)}
+
     def follow(
         self,
         running: RunningJobs,

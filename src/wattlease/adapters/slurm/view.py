@@ -40,6 +40,10 @@ class SlurmView:
         return {reservation.name: reservation for reservation in self.reservations}
 
     @cached_property
+    def handles(self) -> set[str]:
+        return {job.handle for job in self.jobs}
+
+    @cached_property
     def free_at(self) -> dict[str, float]:
         """For each busy node, the last of its jobs' limits."""
         return _last_by_node(self.jobs, lambda job: job.ends_at)

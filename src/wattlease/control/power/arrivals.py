@@ -8,7 +8,7 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER, Ints
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.power.load import Arrival
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -114,6 +114,9 @@ class Arrivals:
         tenants, requests = _tenants(snapshot), []
         unclaimed = tenants >= 0
         for each in reversed([x for x in self._granted if snapshot.now < x.at + GRANTED_S]):
+            if each.request.starts_nothing:
+                requests.append(each.request)
+                continue
             before = tenants if each.tenants is None else each.tenants
             seen = np.flatnonzero(unclaimed & (tenants != before))[: each.request.servers]
             unclaimed[seen] = False
@@ -140,12 +143,19 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
     inventory, units, allocations = snapshot.inventory, snapshot.units, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []
     tenants: dict[str, float] = defaultdict(float)
+    joined = np.zeros(len(units.size), bool)
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
         fits = unused & (inventory.type == inventory.type_index[kind])
         spec = JobSpec(
             request.workload, pause=request.pause, external="granted", full_speed=request.full_speed
         )
+        end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
+        index_of = inventory.site.index_of
+        if named := sorted({index_of[name] for name in request.names if name in index_of}):
+            unused[named] &= request.running
+            arrivals.append(Arrival(spec, named, end, running=request.running))
+            continue
         # It names the hungriest type that it may get. Once those are full, it takes others.
         free = unused & ~snapshot.has_job
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
@@ -154,8 +164,8 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
             tenants[request.workload] += request.servers * request.server_share
         elif request.shares:
             hosts = np.flatnonzero((fits & allocations.pausable)[units.parts.heads])
-            sizes = units.size[units.of_part]
-            hosts = hosts[np.argsort(-sizes[hosts], kind="stable")[: request.servers]]
+            hosts = hosts[_widest(units.of_part[hosts], units.size, joined)[: request.servers]]
+            joined[units.of_part[hosts]] = True
             places.append(units.parts.heads[hosts])
             # On a full site it takes busy servers, and outlasts the jobs that were to end there.
             fits[units.parts.heads[hosts]] = False
@@ -165,9 +175,16 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         for servers in places:
             if len(servers):
                 unused[servers] = False
-                end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
                 arrivals.append(Arrival(spec, servers.tolist(), end))
     return [*arrivals, *_thinly_spread(tenants, snapshot, scope)]
+
+
+def _widest(unit_of: Ints, sizes: Floats, joined: Mask) -> Ints:
+    """Orders hosts by the harm of joining them. One host is enough to spoil its whole unit."""
+    fresh = np.zeros(len(unit_of), bool)
+    fresh[np.unique(unit_of, return_index=True)[1]] = True
+    order: Ints = np.lexsort((-sizes[unit_of], ~fresh | joined[unit_of]))
+    return order
 
 
 def _thinly_spread(

@@ -36,6 +36,8 @@ class Arrival(NamedTuple):
     """What its stop gave, if it has run before and was measured."""
     share: float = 0.0
     """If set, it only joins the jobs on these servers, as an unsliced tenant of this size."""
+    running: bool = False
+    """It is no new job. Those on these servers stay as they are, but go on until `ends_at`."""
 
 
 @dataclass(frozen=True)
@@ -121,17 +123,23 @@ class Load:
     def beside(self, arrivals: Iterable[Arrival], snapshot: SiteSnapshot) -> "Load":
         load, jobs = self, []
         for arrival in arrivals:
-            if arrival.share:
+            if arrival.running:
+                load = load._prolonged(arrival)
+            elif arrival.share:
                 load = load._with_tenant(arrival)
             else:
                 jobs.append(arrival)
         return load._with_jobs(jobs, snapshot)
 
     def _with_tenant(self, tenant: Arrival) -> "Load":
-        at, left, ends_at = tenant.servers, self.draws.stop.left.copy(), self.ends_at.copy()
+        at, left = tenant.servers, self.draws.stop.left.copy()
         left[at] = np.minimum(left[at] + tenant.share, 1)
-        ends_at[at] = np.maximum(ends_at[at], tenant.ends_at)
-        return replace(self, draws=self.draws.beside_unsliced(left), ends_at=ends_at)
+        return replace(self._prolonged(tenant), draws=self.draws.beside_unsliced(left))
+
+    def _prolonged(self, arrival: Arrival) -> "Load":
+        at, ends_at = arrival.servers, self.ends_at.copy()
+        ends_at[at] = np.maximum(ends_at[at], arrival.ends_at)
+        return replace(self, ends_at=ends_at)
 
     def _with_jobs(self, arrivals: list[Arrival], snapshot: SiteSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
@@ -140,7 +148,7 @@ class Load:
         labels: list[int] = []
         rows: list[tuple[float, ...]] = []
         stops: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at, phase_s, measure, _ in arrivals:
+        for spec, its_servers, ends_at, phase_s, measure, *_ in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
             stop = snapshot.allocations.stops.of(measure, spec.pause == "slice")
@@ -179,6 +187,7 @@ class Load:
         split = self.busy[heads.astype(int)] & (native == 0)
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values
+        new["full_speed"][at] |= shared & self.full_speed[at]
         label = np.where(split, np.arange(len(at)), labels)
         units = self.units.regrouped(at[~shared], label[~shared])
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
