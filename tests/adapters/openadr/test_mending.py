@@ -355,3 +355,8 @@ def test_a_part_is_read_whole_though_a_list_leaves_out_some_of_its_terms():
         asyncio.run(read(ven.book, parts.PREFIX)) for read in (parts.read, parts.read_whole)
     )
     assert (len(listed.terms), len(whole.terms)) == (51, 60)
+
+
+def test_no_interval_starts_before_its_event_was_issued():
+    ven = holding(version(0, 1, 2, 1, each_s=300, ramp="PT10M"))
+    assert [part.start for part in ven.book.parts.values()] == [NOON] * 3

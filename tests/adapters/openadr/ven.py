@@ -19,6 +19,10 @@ def version(number, *drops_mw, begin_s=0, each_s=600, issued_s=0, baseline_mw=No
     return read(event(begin, length, *streams, modification=number, issued=issued, **more))
 
 
+POLL_S = 60
+"""No test's answers take so long."""
+
+
 class Ven:
     """The adapter's logic on a calendar that the test moves."""
 
@@ -28,7 +32,9 @@ class Ven:
         self.restart(**settings)
 
     def restart(self, implied_cancel=True):
-        self.tracker = EventTracker(self.book, Log("test"), implied_cancel=implied_cancel)
+        self.tracker = EventTracker(
+            self.book, Log("test"), implied_cancel=implied_cancel, poll_s=POLL_S
+        )
 
     def hears(self, *dispatches, at_s=None):
         self.at_s = self.at_s if at_s is None else at_s

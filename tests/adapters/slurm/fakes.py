@@ -390,8 +390,8 @@ def _date(unix_s: float) -> datetime:
 
 
 class World:
-    def __init__(self, slurm=None, ramp_mw_per_s=1.0, **table) -> None:
-        self.site = site_with(table, ramp_mw_per_s)
+    def __init__(self, slurm=None, ramp_mw_per_s=1.0, ramp_mw_per_min=None, **table) -> None:
+        self.site = replace(site_with(table, ramp_mw_per_s), ramp_mw_per_min=ramp_mw_per_min)
         self.slurm = slurm or FakeSlurm()
         self.cluster = FakeCluster(self.slurm)
         self.logged: list[str] = []

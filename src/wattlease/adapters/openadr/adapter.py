@@ -42,7 +42,9 @@ class OpenAdrAdapter:
         self._settings = settings
         self._client = client
         self._log = log
-        self._tracker = EventTracker(client, log, implied_cancel=settings.implied_cancel)
+        self._tracker = EventTracker(
+            client, log, implied_cancel=settings.implied_cancel, poll_s=settings.poll_s
+        )
         self._session: VtnSession | None = None
         self._registration = VenRegistration()
         self._heard_at = self._register_at = self._sync_at = -math.inf

@@ -13,6 +13,7 @@ from wattlease.adapters.openadr.elements import NEVER
 from wattlease.adapters.openadr.exchange import NoReplyError
 from wattlease.adapters.openadr.promises import COMMITTED, OUTDATED, Promise
 from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.system import clock
 from wattlease.system.logs import Log
 
 Answer = Callable[[str, Dispatch, Decision], Awaitable[None]]
@@ -29,6 +30,9 @@ class _Case:
     promise: Promise
     decision: Decision | None = None
     told: Decision | None = None
+    asked_again: bool = False
+    """The server has listed it since it was told, which asks for the answer once more."""
+    told_at: float = -math.inf
     listed: bool = True
     idle: bool = False
     """Nothing is promised for it, nor will be without another modification."""
@@ -46,7 +50,10 @@ class _Case:
 
 
 class EventTracker:
-    def __init__(self, client: AsyncClient, log: Log, *, implied_cancel: bool) -> None:
+    def __init__(
+        self, client: AsyncClient, log: Log, *, implied_cancel: bool, poll_s: float
+    ) -> None:
+        self._poll_s = poll_s
         self._client = client
         self._log = log
         self._implied_cancel = implied_cancel
@@ -89,7 +96,7 @@ class EventTracker:
         elif dispatch.modification < case.dispatch.modification:
             self._outdated.append((request_id, dispatch))
         elif case.listed and _version(dispatch) <= _version(case.dispatch):
-            case.request_id, case.told, case.finished = request_id, None, False
+            case.request_id, case.asked_again, case.finished = request_id, True, False
         else:
             fresh = _Case(_dated(dispatch, since), request_id, case.promise)
             self._cases[dispatch.id] = replace(fresh, on_list=case.on_list, repeated=case.repeated)
@@ -167,25 +174,31 @@ class EventTracker:
         case.finished = case.idle and (promise.horizon or now) <= now
 
     async def _tell_all(self, cases: list[_Case], answer: Answer) -> None:
-        """A failure can take all of `reply_s`, so it ends the round, and is last in the next."""
+        """A failure can take all of `reply_s`, so it ends the round, and is last in the next.
+
+        The round also ends once a poll is due, so news goes before the answers that are repeats.
+        """
+        until = clock.now() + self._poll_s
         try:
-            while self._outdated:
+            while self._outdated and clock.now() < until:
                 request_id, dispatch = self._outdated.pop()
                 if dispatch.wants_answer:
                     await answer(request_id, dispatch, OUTDATED)
-            for case in sorted(cases, key=lambda case: case.failures):
+            for case in sorted(cases, key=_urgency):
                 case.failures += 1
                 await self._tell(case, answer)
                 case.failures = 0
+                if clock.now() >= until:
+                    return
         except NoReplyError as error:
             self._log.rarely("answer_not_taken", why=str(error))
 
     async def _tell(self, case: _Case, answer: Answer) -> None:
         dispatch, decision = case.dispatch, case.decision
         wanted = dispatch.wants_answer and dispatch.status != "completed"
-        if wanted and decision is not None and decision != case.told:
+        if wanted and decision is not None and (decision != case.told or case.asked_again):
             await answer(case.request_id, dispatch, decision)
-            case.told = decision
+            case.told, case.asked_again, case.told_at = decision, False, clock.now()
             if decision is COMMITTED:
                 self._may_let_go |= case.promise.opt_in_taken(dispatch.modification)
         elif case.notices:
@@ -210,6 +223,10 @@ class EventTracker:
 
 def _version(dispatch: Dispatch) -> tuple[int, bool]:
     return dispatch.modification, dispatch.over
+
+
+def _urgency(case: _Case) -> tuple[int, bool, float]:
+    return case.failures, case.decision == case.told, case.told_at
 
 
 def _turn(case: _Case) -> tuple[float, bool, datetime]:

@@ -88,8 +88,8 @@ def _ramp(step: SignalStep, terms: DispatchTerms) -> RampPeriod:
         ahead = terms.ramp > timedelta(0) and step.begin - terms.delay > terms.issued + AT_ONCE
     else:
         ahead = step.begin > terms.issued + AT_ONCE
-    if ahead:
-        return RampPeriod(step.begin - abs(terms.ramp), step.begin)
+    if ahead:  # The cluster has no baseline for a start from long before it heard of the event.
+        return RampPeriod(max(step.begin - abs(terms.ramp), terms.issued), step.begin)
     # An issue date past the end can only come from a clock that is wrong.
     start = terms.issued if step.begin < terms.issued < step.end else step.begin
     return _ramp_from(start, abs(terms.ramp), step.end)

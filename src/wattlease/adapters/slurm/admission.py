@@ -42,6 +42,8 @@ class QueueAdmission:
     registered: Registered
     holding: bool
     """An event is near, in force or being recovered from."""
+    keeps_apart: bool
+    """No job may join one that can be sliced, which might have to be thawed for that."""
     availability: NodeAvailability
     suspensions: Suspensions
     turns: Turns
@@ -107,7 +109,7 @@ class QueueAdmission:
         if held and not job.exclusive and not sliceable.isdisjoint(nodes):
             # A job that it joins may no longer be sliced, so it joins none unless it has to.
             others = self.availability.open_to(job, barred | sliceable)
-            if others or self.holding:
+            if others or self.keeps_apart:
                 barred, nodes = barred | sliceable, others
         preempts = not nodes
         if preempts and not (nodes := self.availability.preemptible(job, barred)):
@@ -131,7 +133,7 @@ class QueueAdmission:
     def _apart(self, job: QueueEntry, barred: set[str]) -> set[str]:
         """The nodes from which full speed would spread, if it can start without them."""
         spreading = self.grants.full_speed.spreads_on(job, self.view)
-        closed = self.registered.sliceable if self.holding else set()
+        closed = self.registered.sliceable if self.keeps_apart else set()
         fits = spreading and self.availability.open_to(job, barred | spreading | closed)
         return spreading if fits else set()
 

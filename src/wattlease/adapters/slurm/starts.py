@@ -26,6 +26,7 @@ from wattlease.adapters.slurm.stairs import stairs
 from wattlease.adapters.slurm.suspension import Suspensions
 from wattlease.adapters.slurm.turns import Turns
 from wattlease.adapters.slurm.view import SlurmView
+from wattlease.control.ramp_limit import has_minute_limit
 from wattlease.model.site import Site
 
 QUEUE_WAIT_S = 1.0
@@ -99,9 +100,23 @@ class Starts:
         return self._turns.open.keys()
 
     def close_nodes(self, view: SlurmView) -> None:
-        """With no answer from the leader the holds stay as they are, but no node stays open."""
+        """With no answer from the leader the holds stay as they are, but no node stays open.
+
+        Under a limit on a minute's rise every start needs a grant, so that hold is renewed.
+        """
         if self._opened:
             self._hold(self._needed, set(), view)
+        elif has_minute_limit(self._site):
+            self._renew(view)
+
+    def _renew(self, view: SlurmView) -> None:
+        now = view.now
+        in_force = [each for each in view.reservations if each.in_force(now)]
+        holds = list(filter(is_hold, in_force))
+        if all(hold.ends_at < now + LINGER_S for hold in holds):
+            claims = [NodeHold(self._read_servers(), HoldSpan(now, now + LINGER_S))]
+            self._holds.keep(claims, holds, now)
+            self._stairs.keep(stairs(claims, self._site), list(filter(is_stair, in_force)), now)
 
     def hold(self, needed: Needed, view: SlurmView) -> list[SlurmReservation]:
         started = {job.handle for job in view.jobs}
@@ -146,6 +161,8 @@ class Starts:
                 self._gate.take_back(job, view)
         holding = self._backlog.waits(now)
         self._grants.begin_pass(holding, registered.sound, now)
+        # Under a minute's limit the hold never ends, so it is no sign of an event.
+        keeps_apart = bool(self._grants.unjoinable) if has_minute_limit(self._site) else holding
         availability = NodeAvailability(self._slurm.nodes(), view)
         admission = QueueAdmission(
             view,
@@ -154,6 +171,7 @@ class Starts:
             self._slurm,
             registered,
             holding,
+            keeps_apart,
             availability,
             self._suspensions,
             self._turns,
