@@ -23,6 +23,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [own-identities](own-identities.md): a new authority at each rotation, a secret for each gang, and what the grid may read.
 - [daemons-work](daemons-work.md): why a job may not start a container through a daemon, and how that is caught.
 - [slurm-grants-and-loans](slurm-grants-and-loans.md): a grant is a bound, and how time was once lent at booking.
+- [named-grants](named-grants.md): asking about a raise, or a start beside another job, by the servers concerned.
 - [slurm-fails-safe](slurm-fails-safe.md): Slurm gives the grace, adapters stand by, and a prolog is the last gate.
 - [openadr-mending](openadr-mending.md): each pass reads the log, and mends the difference.
 - [openadr-answer-first](openadr-answer-first.md): terms that had optIn are held until the next answer is taken.

@@ -165,6 +165,23 @@ def test_every_kind_of_limit_outlasts_dead_adapters_and_is_then_moved(yard):
     assert "limit_not_set" not in world.logged and "step_failed" not in world.logged
 
 
+def test_a_job_leaves_its_reservation_only_once_that_has_really_ended(yard):
+    slurm = RealSlurm(yard.results, ["g1"], "PartitionName=booked Nodes=g1 ReqResv=YES")
+    booking = ("ReservationName=class", "StartTime=now", "EndTime=now+40", "Users=root")
+    slurm.run("scontrol", "create", "reservation", *booking, "Nodes=g1", "Flags=IGNORE_JOBS")
+    job = slurm.submit("sleep 900", "--reservation=class", "--partition=booked", "--time=600")
+    slurm.wait_for("RUNNING", job)
+    world = OnRealSlurm()
+    world.cluster.begin_event(600)
+    eventually(lambda: world.run() or slurm.show(job, "TimeLimit") == "10:05:00")
+    world.cluster.cancel(0)
+    slurm.run("scontrol", "update", "ReservationName=class", "EndTime=now+45")
+    extended_at = time.time()
+    eventually(lambda: world.run() or slurm.show(job, "Reservation") != "class", 45 + CHECK_S)
+    assert time.time() > extended_at + 40 and "limit_not_set" not in world.logged
+    assert slurm.show(job, "TimeLimit") in ("00:06:00", "00:07:00")
+
+
 def test_a_standby_lends_time_for_an_adapter_that_is_dead(yard):
     slurm, commands = RealSlurm(yard.results, ["g1", "login1"]), SlurmCommands()
     slurm.run("scontrol", "update", "NodeName=g1", "Comment=new fans")
