@@ -15,6 +15,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).
 - [owners-check](owners-check.md): only the owner's check says that a program has saved or is done; one path for a working folder.
 - [rehearsal-between-dumps](rehearsal-between-dumps.md): a program's own dump must not pass for a save, and the one loss that no program could avoid.
+- [who-hears-the-signal](who-hears-the-signal.md): finding the process whose handler matters, and a second trial for a program that passed among its own dumps.
 - [previous-checkpoint](previous-checkpoint.md): the second generation, and its room.
 - [papers](papers.md): after a restore, the world outranks the log.
 - [bounds-and-guesses](bounds-and-guesses.md): what may back a promise, and what is only a guess.
@@ -102,6 +103,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
+- [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
