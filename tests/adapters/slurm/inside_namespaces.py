@@ -178,8 +178,10 @@ def test_a_job_leaves_its_reservation_only_once_that_has_really_ended(yard):
     slurm.run("scontrol", "update", "ReservationName=class", "EndTime=now+45")
     extended_at = time.time()
     eventually(lambda: world.run() or slurm.show(job, "Reservation") != "class", 45 + CHECK_S)
-    assert time.time() > extended_at + 40 and "limit_not_set" not in world.logged
+    assert time.time() > extended_at + 40
     assert slurm.show(job, "TimeLimit") in ("00:06:00", "00:07:00")
+    world.run(int(LIMIT_CHECK_S))
+    assert world.registered() == [(f"slurm:{job}", "g1", "slice")]
 
 
 def test_a_standby_lends_time_for_an_adapter_that_is_dead(yard):

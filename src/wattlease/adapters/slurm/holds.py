@@ -5,7 +5,7 @@ ends by itself. So with the adapter dead, jobs are held for each booked event an
 """
 
 import secrets
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
 from typing import NamedTuple
 
 from wattlease.adapters.common.ports import HoldSpan, LogPort
@@ -17,6 +17,8 @@ LINGER_S = 120.0
 """How long a reservation outlasts its reason if nobody lifts it."""
 EARLY_S = 10.0
 """It starts this early, and is left alone if it is off by less, as clocks and answers jitter."""
+REFUGE_S = 60.0
+"""A job can be moved only into a reservation that is in force, and a pass may be this old."""
 MAX_HOLDS = 24
 """Slurm tests every waiting job against every reservation."""
 
@@ -38,6 +40,13 @@ def is_place(reservation: SlurmReservation) -> bool:
 
 def is_stair(reservation: SlurmReservation) -> bool:
     return reservation.name.startswith(STAIR_PREFIX)
+
+
+def make_refuge(slurm: Slurm, nodes: Collection[str], now: float) -> str:
+    """A brief reservation for a running job that must be in one. Its end kills no job."""
+    name = f"{PLACE_PREFIX}{secrets.token_hex(4)}"
+    slurm.reserve(name, nodes, int(now), now + REFUGE_S)
+    return name
 
 
 def bounded(spans: Iterable[HoldSpan]) -> list[HoldSpan]:

@@ -10,9 +10,11 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S, Debt, LostTime
 from wattlease.adapters.common.ports import LogPort
-from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.holds import is_hold, make_refuge
 from wattlease.adapters.slurm.notes import LoanNote, note_of, with_note
 from wattlease.adapters.slurm.ports import (
     JobChange,
@@ -197,7 +199,7 @@ class TimeLimits:
             self._send(job, request)  # Steps often end meanwhile, which is no refusal.
         if not change.of_job:
             return
-        if all(self._send(job, partial(self._slurm.change_job, job, x)) for x in change.of_job):
+        if all(self._send(job, partial(self._change_job, job, x, now)) for x in change.of_job):
             del self._refusals[job.id]
             self._overruns.pay(job.id, change.overrun_min)
             self._noted[job.id] = change.note
@@ -207,6 +209,11 @@ class TimeLimits:
         self._refusals[job.id] += 1
         if self._refusals[job.id] >= REFUSALS:
             self._refused_at[job.id] = now
+
+    def _change_job(self, job: QueueEntry, change: JobChange, now: float) -> None:
+        if change.reservation == "" and self._refusals[job.id]:  # Its partition may demand one.
+            change = replace(change, reservation=make_refuge(self._slurm, job.nodes, now))
+        self._slurm.change_job(job, change)
 
     def _send(self, job: QueueEntry, request: Callable[[], None]) -> bool:
         try:
