@@ -10,9 +10,11 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S, Debt, LostTime
 from wattlease.adapters.common.ports import LogPort
-from wattlease.adapters.slurm.holds import is_hold
+from wattlease.adapters.slurm.holds import is_hold, make_refuge
 from wattlease.adapters.slurm.notes import LoanNote, note_of, with_note
 from wattlease.adapters.slurm.ports import (
     JobChange,
@@ -22,8 +24,9 @@ from wattlease.adapters.slurm.ports import (
     Slurm,
     SlurmError,
     SlurmSilentError,
+    nodes_of,
 )
-from wattlease.adapters.slurm.steps import own_end, step_requests
+from wattlease.adapters.slurm.steps import Overruns, own_end, step_requests
 from wattlease.adapters.slurm.view import SlurmView
 
 CHANGES_PER_PASS = 100
@@ -38,6 +41,7 @@ class Change(NamedTuple):
     of_steps: list[Callable[[], None]]
     of_job: list[JobChange]
     note: LoanNote
+    overrun_min: int
 
 
 def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
@@ -47,6 +51,7 @@ def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
     causes = {
         "its record cannot be read": job.unreadable,
         "a budget of minutes applies to it": _is_budgeted(job, policy),
+        "WaitTime is set": policy.kills_stragglers,
         "its reservation would be purged": (
             evicted and reservation is not None and "PURGE_COMP" in reservation.flags
         ),
@@ -68,19 +73,35 @@ class TimeLimits:
         self._refusals: Counter[str] = Counter()
         self._refused_at: dict[str, float] = {}
         self._fixed: set[str] = set()
+        self._fixed_in: tuple[SlurmView, set[str]] | None = None
+        self._overruns = Overruns()
         self._noted: dict[str, LoanNote] = {}
         """By job id, with the changes of this pass."""
+        self._erased: set[str] = set()
+
+    def with_notes(self, view: SlurmView) -> SlurmView:
+        """With those that an administrator has written over. `update` writes them again."""
+        bare = (job for job in view.jobs if job.id in self._noted and not note_of(job))
+        changes = {job.id: JobChange(with_note(job, self._noted[job.id])) for job in bare}
+        self._erased = set(changes)
+        return view.after(changes)
 
     def spared(self, view: SlurmView) -> set[str]:
         """The jobs that cannot be slowed without slowing one whose end cannot be moved."""
-        reasons = {job.id: self._why_fixed(job, view) for job in view.jobs}
-        fixed = {id for id, why in reasons.items() if why}
-        for id in fixed - self._fixed:
-            self._log("cannot_lend", slurm_job=id, why=reasons[id])
-        self._fixed = fixed
-        tied = view.with_components([job for job in view.jobs if job.id in fixed])
-        nodes = {node for job in view.jobs if job.id in tied for node in job.nodes}
+        nodes = self.fixed_nodes(view)
         return {job.id for job in view.jobs if not nodes.isdisjoint(job.nodes)}
+
+    def fixed_nodes(self, view: SlurmView) -> set[str]:
+        """Those of the jobs whose ends cannot be moved, and of their other components."""
+        if self._fixed_in is None or self._fixed_in[0] is not view:
+            reasons = {job.id: self._why_fixed(job, view) for job in view.jobs}
+            fixed = {id for id, why in reasons.items() if why}
+            for id in fixed - self._fixed:
+                self._log("cannot_lend", slurm_job=id, why=reasons[id])
+            self._fixed = fixed
+            tied = view.with_components([job for job in view.jobs if job.id in fixed])
+            self._fixed_in = view, nodes_of(job for job in view.jobs if job.id in tied)
+        return self._fixed_in[1]
 
     def untried(self, view: SlurmView, jobs: list[QueueEntry]) -> set[str]:
         """Those of which it is not yet known whether Slurm would take a loan."""
@@ -101,6 +122,7 @@ class TimeLimits:
         now, steps_of = view.now, defaultdict(list)
         for step in view.steps:
             steps_of[step.job].append(step)
+        self._overruns.count(view.steps, {job.id for job in jobs}, now)
         self._noted = {job.id: note for job in jobs if (note := note_of(job))}
         self._refusals = Counter({job.id: self._refusals[job.id] for job in jobs})
         self._refused_at = {id: at for id, at in self._refused_at.items() if now - at < RETRY_S}
@@ -117,6 +139,7 @@ class TimeLimits:
         for change in changes[:CHANGES_PER_PASS]:
             self._make(change, now)
         self._lost.keep_only({job.id: self._note(job).until for job in limited}, now)
+        self._fixed_in = None  # Slurm may have refused some.
         return bool(changes)
 
     def _why_fixed(self, job: QueueEntry, view: SlurmView) -> str | None:
@@ -144,14 +167,21 @@ class TimeLimits:
             owed = self._lost.debt(job.id, paid_until, now)
             return owed.minutes if owed else 0
 
-        of_steps = list(step_requests(self._slurm, job, steps, old.until, owed_min, watching, now))
+        unlent_s = partial(self._lost.unlent_s, job.id) if watching else None
+        of_steps = list(
+            step_requests(
+                self._slurm, job, steps, old.until, owed_min, unlent_s, self._overruns, now
+            )
+        )
+        overrun_min = self._overruns.minutes(job.id)
         limit_min = old.limit_min if may_stand is False else job.limit_min
         note = old._replace(limit_min=limit_min) if may_stand or job.limit_s < old.limit_s else old
         of_job, untried = [], job.id not in self._noted and _has_end(job, view)
-        if debt:
-            note, change = _loan(job, limit_min, note, debt, view)
+        if debt or overrun_min or (old.lent_min and _must_leave(job, 0, view)):
+            minutes, until = debt or Debt(0, old.until)
+            note, change = _loan(job, limit_min, note, Debt(minutes + overrun_min, until), view)
             of_job.append(change)
-        elif untried or note != old or limit_min != job.limit_min:
+        elif untried or note != old or limit_min != job.limit_min or job.id in self._erased:
             if untried and limit_min:  # Slurm has no way to ask whether it would take a raise.
                 trial = note._replace(limit_min=limit_min + 1)
                 of_job.append(JobChange(with_note(job, trial), trial.limit_min))
@@ -159,7 +189,8 @@ class TimeLimits:
         if not (of_steps or of_job):
             return None
         ends = [job.ends_at, view.evicted_at(job), *(own_end(x) - LEAST_OVERTIME_S for x in steps)]
-        return Change(min(ends) if debt else min(now, *ends), job, of_steps, of_job, note)
+        needed_by = min(ends) if debt else min(now, *ends)
+        return Change(needed_by, job, of_steps, of_job, note, overrun_min)
 
     def _make(self, change: Change, now: float) -> None:
         """Steps come first, so a death between the two can only give them too much."""
@@ -168,8 +199,9 @@ class TimeLimits:
             self._send(job, request)  # Steps often end meanwhile, which is no refusal.
         if not change.of_job:
             return
-        if all(self._send(job, partial(self._slurm.change_job, job, x)) for x in change.of_job):
+        if all(self._send(job, partial(self._change_job, job, x, now)) for x in change.of_job):
             del self._refusals[job.id]
+            self._overruns.pay(job.id, change.overrun_min)
             self._noted[job.id] = change.note
             if (limit_min := change.of_job[-1].limit_min) not in (None, job.limit_min):
                 self._log("limit_set", slurm_job=job.id, from_min=job.limit_min, to_min=limit_min)
@@ -177,6 +209,11 @@ class TimeLimits:
         self._refusals[job.id] += 1
         if self._refusals[job.id] >= REFUSALS:
             self._refused_at[job.id] = now
+
+    def _change_job(self, job: QueueEntry, change: JobChange, now: float) -> None:
+        if change.reservation == "" and self._refusals[job.id]:  # Its partition may demand one.
+            change = replace(change, reservation=make_refuge(self._slurm, job.nodes, now))
+        self._slurm.change_job(job, change)
 
     def _send(self, job: QueueEntry, request: Callable[[], None]) -> bool:
         try:
@@ -205,20 +242,31 @@ def _has_end(job: QueueEntry, view: SlurmView) -> bool:
     return job.limit_min is not None or _is_evicted(job, view)
 
 
+def _must_leave(job: QueueEntry, more_min: int, view: SlurmView) -> bool:
+    """Whether its reservation is over, and would end it before its limit with these minutes.
+
+    Until it is over it may yet be extended, and `ResvOverRun` leaves us the time to wait and see.
+    """
+    own = view.reservation_named.get(job.reservation)
+    if own is None or view.now < own.ends_at or "PURGE_COMP" in own.flags:
+        return False
+    return view.evicted_at(job) < job.ends_at + view.policy.overtime_of(job) + 60 * more_min
+
+
 def _loan(
     job: QueueEntry, limit_min: int | None, note: LoanNote, debt: Debt, view: SlurmView
 ) -> tuple[LoanNote, JobChange]:
-    allowed_min, reservation = note.limit_min, None
-    own = view.reservation_named.get(job.reservation)
-    lent_end = job.ends_at + view.policy.overtime_of(job) + 60 * debt.minutes
-    if own and view.evicted_at(job) < lent_end and "PURGE_COMP" not in own.flags:
-        # Its reservation would end it first, so it leaves, and that end becomes its own limit.
+    lent_min, reservation = note.lent_min + debt.minutes, None
+    limit_min, allowed_min = (x and x + debt.minutes for x in (limit_min, note.limit_min))
+    if _must_leave(job, debt.minutes, view):
+        # The reservation's end, with all that the job has been lent, becomes its own limit.
+        own = view.reservation_named[job.reservation]
         ends_at = max(own.ends_at, view.evicted_at(job) - view.policy.overtime_of(job))
-        most_min = max(math.ceil((ends_at - job.started_at) / 60), job.least_limit_min, 1)
+        own_min = max(math.ceil((ends_at - job.started_at) / 60), job.least_limit_min, 1)
+        most_min = own_min + lent_min
         limit_min, allowed_min = (min(x or most_min, most_min) for x in (limit_min, allowed_min))
         # Some partitions take no job without a reservation, and a hold ends none.
         holds = (each for each in view.reservations if is_hold(each) and each.ends_at > view.now)
         reservation = next((hold.name for hold in holds), "")
-    limit_min, allowed_min = (x and x + debt.minutes for x in (limit_min, allowed_min))
-    note = LoanNote(note.lent_min + debt.minutes, debt.until, allowed_min)
+    note = LoanNote(lent_min, debt.until, allowed_min)
     return note, JobChange(with_note(job, note), limit_min, reservation)

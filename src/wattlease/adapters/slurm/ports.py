@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Collection, Hashable
+from collections.abc import Collection, Hashable, Iterable
 from typing import Protocol
 
 from msgspec import Struct, field
@@ -94,6 +94,10 @@ class QueueEntry(Struct, frozen=True):
         return size, where, whose, self.exclusive, self.oversubscribes, self.features, self.gres
 
 
+def nodes_of(jobs: Iterable[QueueEntry]) -> set[str]:
+    return {node for job in jobs for node in job.nodes}
+
+
 class JobStep(Struct, frozen=True):
     """A job step that has a time limit of its own."""
 
@@ -156,6 +160,8 @@ class Policy(Struct, frozen=True):
     partition_overtime_s: dict[str, float] = field(default_factory=dict)
     """`OverTimeLimit`: the cluster's, and that of each partition which has its own."""
     has_our_prolog: bool = False
+    kills_stragglers: bool = False
+    """`WaitTime`: srun kills a step some time after its first task ends, by a timer of its own."""
     jobs_per_cpu: dict[str, int] = field(default_factory=dict)
     """For the partitions that have `OverSubscribe=FORCE`."""
     jobs_per_cpu_if_asked: dict[str, int] = field(default_factory=dict)
