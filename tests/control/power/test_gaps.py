@@ -7,7 +7,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.control.power.test_ramp import steepest_w
-from wattlease.control.plan.gaps import unsliceable
+from wattlease.control.plan.spares import unsliceable
 from wattlease.control.power.ladder import Ladder
 from wattlease.model import api
 from wattlease_lab.backends.simulated.disks import DiskFaults

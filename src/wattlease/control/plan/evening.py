@@ -1,9 +1,11 @@
 """Last changes to a round's lowerings, so that the slices that they begin add up evenly."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.plan.balance import flips, too_uneven
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import SETTLED, Plan, Planner
@@ -13,14 +15,33 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 
 def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan | None, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
-    draws, units = snapshot.draws, snapshot.units
     allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
     allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
     if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
         return
-    pulses = draws.pulses(units, snapshot.top_cap_w, shed.run & snapshot.controlled)
     cost = np.exp(planner.pause_price) * (np.where(plan.paused, SETTLED, 1) if plan else 1)
     cost[plan.price == 0 if plan else ~planner.limited] = NEVER
+    _slice_more(snapshot, shed, ripple_w, cost, allowed_w)
+
+
+def use_spares(view: SiteSnapshot, shed: Shed, plan: Plan, planner: Callable[[], Planner]) -> None:
+    """Fill a gap that has opened by slicing the jobs that lie in it, where shifts may not do."""
+    if not (view.draws.sliced & ~plan.run).any():
+        return
+    site, ripple_w = view.inventory.site, view.lasting_pulses(shed.run).ripple_w()
+    if np.ptp(ripple_w) <= ramp_limit.most_ripple_w(site, view.slices_room_w):
+        return
+    if (its := planner()).gap_fillers.any():
+        cost = np.where((its.pause_price < NEVER) & (plan.price > 0) & ~its.spared, 1.0, NEVER)
+        allowed_w = ramp_limit.tolerated_ripple_w(site, view.slices_room_w)
+        _slice_more(view, shed, ripple_w, cost, allowed_w)
+
+
+def _slice_more(
+    snapshot: SiteSnapshot, shed: Shed, ripple_w: Floats, cost: Floats, allowed_w: float
+) -> None:
+    units = snapshot.units
+    pulses = snapshot.draws.pulses(units, snapshot.top_cap_w, shed.run & snapshot.controlled)
     added = flips(pulses, np.zeros(units.count, bool), ripple_w, cost, allowed_w)
     shed.run &= ~(more := units.servers(added))
     np.copyto(shed.cap_w, snapshot.inventory.min_cap_w, where=more)

@@ -15,8 +15,8 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, excess,
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.balance import flips
 from wattlease.control.plan.doubts import doubts_w, hedge_w
-from wattlease.control.plan.gaps import unsliceable
 from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
+from wattlease.control.plan.spares import spares, unsliceable
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -115,7 +115,9 @@ class Planner:
         self.spared = view.allocations.leaving[units.heads]
         if spared is not None:
             self.spared |= units.tally(spared) > 0
-        self.unsliceable = unsliceable(view, self.limited)
+        self.unsliceable = unsliceable(view)
+        self.gap_fillers = spares(view, self.limited)
+        """The spare gangs, which are sliced only if nothing else will meet an aim."""
         self._was_paused = units.tally(view.controlled & ~view.run) > 0
         self.pause_price = self._pause_prices()
         """The log of the price above which a unit earns more by pausing."""
@@ -222,7 +224,7 @@ class Planner:
         price += view.favours.by_unit(view.allocations)
         # One with a server that is paused and cut off does no work, whatever the others are told.
         price[units.tally(view.silent & ~view.top_run) > 0] -= LAST_RESORT
-        price[self.spared | view.turns.uncapped[units.heads]] += LAST_RESORT
+        price[self.spared | self.gap_fillers | view.turns.uncapped[units.heads]] += LAST_RESORT
         if ramp_limit.has_minute_limit(view.inventory.site):
             price[units.pause_s > MEAN_S] += LAST_RESORT  # Such pauses land at no pace of ours.
         useless = off_least_w < WORTH_A_PAUSE * self._cappable_w

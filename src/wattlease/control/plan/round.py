@@ -14,7 +14,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, select
 from wattlease.control.limits import Limit, LimitId, binding
 from wattlease.control.plan.aiming import ChosenPlan, choose
-from wattlease.control.plan.evening import fill_gaps, hold_back
+from wattlease.control.plan.evening import fill_gaps, hold_back, use_spares
 from wattlease.control.plan.launches import half_launched, in_one_go, unlaunched
 from wattlease.control.plan.levels import Levels, aims_w, levels
 from wattlease.control.plan.lowering import Backstops, Falls, backstops_of, falls_of, lower_for
@@ -220,6 +220,7 @@ def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> Non
         fill_gaps(view, shed, goal, planner())
         hold_back(view, shed, wanted)
     if wanted:
+        use_spares(view, shed, goal, planner)
         spare_the_unheard(view, shed)
 
 

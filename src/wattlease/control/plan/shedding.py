@@ -127,7 +127,7 @@ class Shed:
         inside = snapshot.units.servers(snapshot.units.within(levels.limit.scope))
         inside |= snapshot.inventory.within(levels.limit.scope)
         pausable = snapshot.allocations.pausable & inside
-        pausable &= ~snapshot.units.servers(planner.unsliceable)
+        pausable &= ~snapshot.units.servers(planner.unsliceable | planner.gap_fillers)
         spared = snapshot.units.servers(planner.spared)
         lowest = Outset.of(snapshot, snapshot.top_w, snapshot.least_cap_w)
         descent = Descent(snapshot.inventory, lowest, *self._times_s(levels))
@@ -147,9 +147,11 @@ class Shed:
         if self._can_wait(levels):
             return
         # The promise outranks the ramp limit.
-        if (too_tall := snapshot.allocations.pausable & inside & ~pausable).any():
-            broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
-            self._lower_cheapest(broken, too_tall, paused_w, self._pause)
+        broken = replace(levels, ceiling_w=max(levels.top_w, levels.ceiling_w))
+        for jobs in (planner.gap_fillers, planner.unsliceable):
+            servers = snapshot.allocations.pausable & inside & snapshot.units.servers(jobs)
+            if servers.any() and self._lower_cheapest(broken, servers, paused_w, self._pause):
+                return
 
     def _lower_on_trust(self, levels: Levels, inside: Mask, pausable: Mask) -> None:
         """Cover the excess with caps that may land too late, and again with such pauses.

@@ -7,15 +7,16 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, excess, only_largest, select
 from wattlease.control.bounds.allowances import overhead_margin_w
-from wattlease.control.bounds.cover import most_cut_off
+from wattlease.control.bounds.cover import cover_w, most_cut_off
 from wattlease.control.bounds.descent import Descent, Outset
 from wattlease.control.bounds.failed_caps import CapRisk
 from wattlease.control.bounds.terms import Losses, ServerTerms
 from wattlease.control.frozen import derived
 from wattlease.control.groups import Groups
 from wattlease.control.plan.balance import too_uneven
-from wattlease.control.plan.gaps import unfillable
+from wattlease.control.plan.spares import WorstGap
 from wattlease.control.power.load import Load
+from wattlease.control.power.ripple_cover import SpareCover
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -96,6 +97,23 @@ class DeepestTerms(ServerTerms):
         """At its worst, slicing is no worse than capping."""
         return self._unsliced_w
 
+    def spare_cover(self) -> SpareCover | None:
+        """Gaps add up over all scopes that are limited, so the whole site's jobs set the shares."""
+        units, draws, inventory = self.units, self._load.draws, self.view.inventory
+        if not (gangs := self.sliced & units.servers(units.size > 1)).any():
+            return None
+        pulses = draws.pulses(units, self._least_cap_w, self._paused)
+        gap = WorstGap.of(pulses, pulses.height_w > 0, units, inventory, self.slices_room_w)
+        if not (most_share := gap._replace(shiftable_w=0.0).spare_share):
+            return None
+        gain_w = excess(self._as_held_w(self._descent.capped_w) - self.level_w) * gangs
+        lone_w = excess(self.level_w - draws.rest_w) * (self.sliced & ~gangs)
+        # A server that is only capped loses less by being cut off.
+        lost_w, budget = self.losses.mean_w * self._inside, inventory.silent_budget
+        overlap_w = cover_w(lost_w, budget) - cover_w(lost_w - gain_w, budget)
+        most_w = float(gain_w.sum(dtype=float)) - overlap_w
+        return SpareCover(units.sum(gain_w), units.sum(lone_w), gap.spare_share, most_share, most_w)
+
     @derived
     def _ripple_w(self) -> float:
         """Its peak may be highest before the caps have settled, or after."""
@@ -126,9 +144,6 @@ class DeepestTerms(ServerTerms):
         crossing = view.units.cross(self._orders.scope)
         whole = units.servers(units.tally(self._inside) > 0) if crossing else self._inside
         pulses = load.draws.pulses(units, self._least_cap_w, paused & whole)
-        if (bare := unfillable(pulses, units, view, room_w)).any():
-            paused &= ~units.servers(bare)
-            pulses = replace(pulses, height_w=pulses.height_w * ~bare)
         if (uneven := too_uneven(pulses, pulses.ripple_w(), view.inventory.site, room_w)).any():
             paused &= ~units.servers(uneven)
             pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
