@@ -7,8 +7,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.control.power.test_ramp import steepest_w
-from wattlease.control.plan.spares import unsliceable
-from wattlease.control.power.ladder import Ladder
+from wattlease.control.plan.spares import spares
+from wattlease.control.power.ladder import RUNGS, Ladder
 from wattlease.model import api
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -112,9 +112,9 @@ def test_the_gap_of_servers_that_lose_power_is_filled_after_its_first_beats():
 
 def test_a_site_of_gangs_slices_only_as_many_as_leave_room_for_the_worst_cut():
     live = sliced_site(200, nodes=2, ramp_w=25_000)
-    left_out = unsliceable(snapshot := live.snapshot())
+    left_out = spares(snapshot := live.snapshot())
     assert 0 < left_out.sum() < 100
-    assert not Ladder(snapshot, 1e9).rungs[snapshot.units.servers(left_out), 0].any()
+    assert (Ladder(snapshot, 1e9).rungs[snapshot.units.servers(left_out), 0] > 2 * RUNGS).all()
     sliced = {
         int(number) for number in snapshot.allocations.number[snapshot.units.heads][~left_out]
     }
