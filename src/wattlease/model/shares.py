@@ -9,6 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.seconds import EventSeconds
 from wattlease.model.views import ServerCounts
 
@@ -50,6 +51,8 @@ class ShareSeconds(EventSeconds, frozen=True):
 
     start_load_w: Watts | None = None
     """The site's baseline as the share began, once it has logged that."""
+    sold_w: list[tuple[float, Watts]] = []
+    """From each Unix time on: the drop that the site has sold to its own other buyers."""
 
 
 class SiteFacts(Struct, frozen=True):
@@ -77,7 +80,7 @@ class SiteTerms(Struct, frozen=True):
     lead_s: float
     """It sheds at once for a hold that is due within this time, and confirms before it answers."""
     work: float
-    """Its rate of work with nothing held back: the sum of its running servers' weights."""
+    """Its rate of work with nothing held back: the sum of its jobs' servers' weights."""
 
 
 class SiteOutlook(Struct, frozen=True):
@@ -103,6 +106,8 @@ class SiteOutlook(Struct, frozen=True):
     shares: dict[str, ShareState] | None
     """By event, those with a live hold. None if they are as the poll's `digest` said."""
     sure: bool = True
-    """False if too many servers are unread for its baseline to be believed."""
+    """False if the site itself would refuse a drop from its baseline."""
     era: str = ""
     """Its calendar has not stepped while this has been the same. Empty between two eras."""
+    doubt: BaselineDoubt | None = None
+    """Of its baseline. A site of format 5's release says only whether it is `sure`."""

@@ -41,6 +41,7 @@ class HallHolds:
         """Some hall is no longer limited, and is not yet back."""
         self._ordinary = OrdinaryHalls(history, commitments, now)
         self._take_over(now)
+        history.held |= commitments.some_unknown
 
     def mark(
         self, snapshot: SiteSnapshot, acting: list[Limit], holding: Mask, waiting_w: Floats
@@ -56,7 +57,9 @@ class HallHolds:
         self._ordinary.follow(snapshot, holding)
         limited = holding & (~self._ordinary.halls | covered(events, history))
         limited |= covered([*acting, *deep], history)
-        begins, was_acting = bool((limited & ~history.held).any()), history.acting
+        # A restored site raises nothing until it has its shares again, and may be holding one.
+        limited |= self._commitments.some_unknown
+        begins = bool((limited & ~history.held).any())
         if limited.any():
             self._last_held_token = self._ledger.state.last_token
             self._limited_at[limited] = self._busy_at[limited] = now
@@ -68,10 +71,7 @@ class HallHolds:
         history.held = limited | (
             history.held & unsettled & (now - self._limited_at < MAX_RECOVERY_S)
         )
-        unlogged = not self._commitments.memory.is_logged
-        early = (x for x in acting if now < x.start and x.scope != WHOLE_SITE)
-        history.acting = sorted({(limit.id, limit.revision) for limit in early if unlogged})
-        return begins or history.acting != was_acting
+        return begins
 
     def unlogged(self) -> LoggedHolds | None:
         """The holds as they stand, unless the log has them so."""
@@ -88,12 +88,13 @@ class HallHolds:
     def _take_over(self, now: LeaseTime) -> None:
         history, commitments, state = self._history, self._commitments, self._ledger.state
         logged = state.loads.holds
-        # To let such a hall go would leave the moved jobs out of the load at the event's start.
-        for name, revision in history.acting:
-            if any(limit.revision == revision for limit in commitments.of(name)):
-                commitments.act_for(name)
-        if not (history.held.any() or commitments.acting or commitments.begun(now)):
-            return  # Any hold in the log ended while there was no leader, perhaps long ago.
+        # Only a leader raises power, so a logged hold lasts until some leader has seen it end.
+        # A controller's own memory can show that. After a restore, the lost entries may have.
+        seen_free = history.last_s > _began_s(logged)
+        may_have_ended = seen_free or state.roll_call is not None
+        goes_on = history.held.any() or commitments.acting or commitments.begun(now)
+        if may_have_ended and not goes_on:
+            return
         index_of = self._inventory.hall_index
         by_scope = {index_of[name]: x for name, x in logged.halls.items() if name in index_of}
         history.held[list(by_scope)] = True
@@ -114,3 +115,8 @@ class HallHolds:
             if job.state == "parked" and home is not None:
                 halls[inventory.hall[home]] = True
         return halls
+
+
+def _began_s(logged: LoggedHolds) -> float:
+    """The calendar time from which the last of these halls was held down."""
+    return max((spans[-1].end_s for spans in logged.halls.values() if spans), default=-np.inf)
