@@ -36,6 +36,7 @@ Rebuilt from what servers, relays, stores and the last leader report:
 At its worst:
   `RampDesk`, `RampBook.*`, `SaveClaims`   the ramp is spent, and any job that reads low may be
                            about to come back from a save
+  `Overheads`              all that the site meter shows beyond the servers follows their load
   `RetriedCaps`            every paused server's cap was lowered as the term began
   `RoomUnderLimits`, `ReserveDesk`   nothing rises before the first round, a second into the term
   `Grants.*`               every relay may have renewed leases until the term began

@@ -18,6 +18,8 @@ TOLERATED_RIPPLE = 0.3
 """A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
 MOST_RIPPLE = 0.5
 """No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
+MOST_OVERHEAD_PER_W = 0.5
+"""For each watt by which servers rise, a site meter shows at most this much in losses and fans."""
 
 
 class RampWindow(NamedTuple):
@@ -48,7 +50,8 @@ def minute_w(site: Site) -> float:
 
 def sure_minute_pace_w_per_s(site: Site) -> float:
     """What that limit lets rises keep up, however large their steps."""
-    return (RISE_SHARE - LARGEST_STEP) * minute_w(site) / MINUTE_S
+    at_meter = 1 + MOST_OVERHEAD_PER_W * site.is_metered
+    return (RISE_SHARE / at_meter - LARGEST_STEP) * minute_w(site) / MINUTE_S
 
 
 def fall_pace_w_per_s(site: Site) -> float:

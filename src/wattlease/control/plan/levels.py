@@ -92,7 +92,8 @@ def levels(
     alone = proving and ramp_limit.has_minute_limit(snapshot.inventory.site)
     if cover_w := launch_cover_w(snapshot, scope, at, alone):
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
-    bounds_w = rise_w, ceiling_w, top_w
+    to_come_w = snapshot.overhead_to_come_w(scope, aim_w)
+    aim_w, bounds_w = aim_w - to_come_w, (rise_w - to_come_w, ceiling_w, top_w)
     return Levels(
         limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, ripple_w, rippled_w, credit_j
     )

@@ -59,6 +59,7 @@ def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> Li
     room_w = min(levels.aim_w + levels.band_w - lasting_w, levels.rise_w - bound_w)
     # A cap that is found to have failed counts in full, and the cover for the rest stays.
     room_w = min(room_w, levels.ceiling_w - bound_w - its.retried_caps_w)
+    bound_w += view.overhead_to_come_w(scope, levels.ceiling_w)
     spare_w, safe_w = levels.ceiling_w - levels.band_w - bound_w, levels.top_w - bound_w
     owed_w = _owed_w(scope, view, shed, plan)
     risk = RiskSums.of(bounds.terms.risks, scope)

@@ -63,6 +63,8 @@ def unlanded_w(view: SiteSnapshot) -> Floats:
 class MinuteWindow:
     def __init__(self, site: Site) -> None:
         self._limit_w = ramp_limit.minute_w(site)
+        self._at_meter = 1.0
+        """The most that the site's meter rises by for each watt of the servers."""
         self._shown_s = site.ratings.cap_check_s + site.timing.renew_s
         """A rise shows in the leader's readings within this long of its beginning."""
         self._levels: deque[tuple[LeaseTime, float]] = deque()
@@ -84,6 +86,8 @@ class MinuteWindow:
             self._hindsight.inherit(at, level_w, unread_w)
 
     def follow(self, view: SiteSnapshot) -> None:
+        if view.overhead_curve:
+            self._at_meter = 1 + view.overhead_curve.most_per_w
         # A job that has never run freely may want all that a new cap allows.
         unknown = view.controlled & view.run & ~view.measured & ~view.verified
         unknown |= view.envelope.standing.rising & ~view.measured
@@ -169,7 +173,8 @@ class MinuteWindow:
             return (sums[count] - sums[first]) / (count - first)
 
         step_w = max(step_w, USUAL_STEP * self._limit_w)
-        climb_w = RISE_SHARE * self._limit_w - min(step_w, LARGEST_STEP * self._limit_w)
+        rise_w = RISE_SHARE * self._limit_w / self._at_meter
+        climb_w = rise_w - min(step_w, LARGEST_STEP * self._limit_w)
         lines_w = means(level_w) + step_w + climb_w * means(now - at) / MINUTE_S
         # Just after a fall, the lowest mean is still to come: it has the last few seconds, and then
         # the new level. So the shorter a dip has been, the further the site may come back from it.

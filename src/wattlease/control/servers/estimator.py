@@ -19,6 +19,7 @@ from wattlease.control.servers.favours import NO_FAVOURS, Favours
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
+from wattlease.control.servers.overheads import OverheadCurve
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -72,6 +73,7 @@ class Measurements(NamedTuple):
     smoothed: SmoothedServers = NONE_SMOOTHED
     turns: JobTurns | None = None
     favours: Favours = NO_FAVOURS
+    overhead_curve: OverheadCurve | None = None
 
 
 class Sightings(NamedTuple):
@@ -282,6 +284,7 @@ class Estimator:
             ),
             run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=self._sightings.measured.meter_fault,
+            overhead_curve=self._sightings.measured.overhead_curve,
             stray_step_w=self._sightings.measured.stray_step_w,
             smoothed=self._smoothed,
             estimate_w=estimate_w,

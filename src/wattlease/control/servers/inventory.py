@@ -53,7 +53,7 @@ class Inventory:
         that are parked leave as their checkpoints end, which keeps no limit on a minute's fall."""
         self.scheduler_poll_s: float | None = None if table is None else table.get("poll_s", 1.0)
         """How often another scheduler's adapter reports, if the site has one."""
-        self.site_metered = "site_meter" in site.sections.get("devices", {})
+        self.site_metered = site.is_metered
         self._everywhere = self.within(WHOLE_SITE)
         self.sizes = self.by_scope(self._everywhere)
         self.shadow = self._in_shadow()

@@ -17,6 +17,7 @@ from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.favours import Favours
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
+from wattlease.control.servers.overheads import OverheadCurve
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.smoothed import SmoothedServers
@@ -58,6 +59,7 @@ class SiteSnapshot:
     """With `run`: its state once the orders already given have landed."""
     run: Mask
     meter_fault: str | None
+    overhead_curve: OverheadCurve | None
     stray_step_w: float
     """The largest step that load of no known job may take."""
     smoothed: SmoothedServers
@@ -118,6 +120,12 @@ class SiteSnapshot:
     @property
     def overhead_w(self) -> float:
         return self.envelope.overhead_w
+
+    def overhead_to_come_w(self, scope: int, power_w: float) -> float:
+        """How much more than `overhead_w` a scope will show, once it has risen to `power_w`."""
+        if scope != WHOLE_SITE or self.overhead_curve is None:
+            return 0.0
+        return max(self.overhead_curve.at_total_w(power_w) - self.overhead_w, 0.0)
 
     @property
     def loosest_cap_w(self) -> Floats:
