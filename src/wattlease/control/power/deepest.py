@@ -109,7 +109,8 @@ class DeepestTerms(ServerTerms):
         gain_w = excess(self._as_held_w(self._descent.capped_w) - self.level_w) * gangs
         lone_w = excess(self.level_w - draws.rest_w) * (self.sliced & ~gangs)
         # A server that is only capped loses less by being cut off.
-        lost_w, budget = self.losses.mean_w * self._inside, inventory.silent_budget
+        lost_w = excess(self.unheard_w - self.level_w) * self._inside
+        budget = inventory.silent_budget
         overlap_w = cover_w(lost_w, budget) - cover_w(lost_w - gain_w, budget)
         most_w = float(gain_w.sum(dtype=float)) - overlap_w
         return SpareCover(units.sum(gain_w), units.sum(lone_w), gap.spare_share, most_share, most_w)
