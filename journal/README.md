@@ -96,6 +96,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
 - [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones.
+- [spare-gangs](spare-gangs.md): filling gaps with gangs that were held back, so that no floor rests on one-server jobs.
 - [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
 - [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short.
 - [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.

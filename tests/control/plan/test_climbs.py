@@ -71,3 +71,12 @@ def test_a_trimmed_ladder_spares_small_jobs_at_a_gangs_rung_and_has_the_same_top
     before_w, after_w = (each.from_now(1.0).mean_w for each in (ladder, trimmed))
     assert 280 < before_w[rung] - after_w[rung] <= 340
     assert after_w[[rung + 1, RUNGS]] == pytest.approx(before_w[[rung + 1, RUNGS]])
+
+
+def test_a_pause_that_comes_too_late_does_not_hide_what_its_cap_gives():
+    live = LiveSite(40, jobs=(JobGroup("work", 40, pause="step", pause_s=3),))
+    only_capped = LiveSite(40, jobs=(JobGroup("work", 40, pausable=False),))
+    late_w, capped_w = (
+        Ladder(each.snapshot(), 1e9).from_now(2.0).mean_w[-1] for each in (live, only_capped)
+    )
+    assert capped_w > 20_000 and late_w == pytest.approx(capped_w, rel=0.05)
