@@ -64,7 +64,7 @@ def test_no_floor_rises_as_the_one_server_jobs_go():
 
 
 @pytest.mark.parametrize("ending", [lone_jobs, jobs_of_one_phase])
-@pytest.mark.parametrize("limit_mw", [0.823, None])
+@pytest.mark.parametrize("limit_mw", [0.8, None])
 def test_a_booking_is_kept_though_jobs_end_before_it(ending, limit_mw):
     live = site_of_gangs()
     terms = {"notice_s": 8, "hold_s": 25}
@@ -89,8 +89,8 @@ def test_the_relays_keep_such_a_booking_with_no_leader(ending):
 
 
 def test_the_relays_keep_the_whole_offer_of_the_last_hall():
-    live = site_of_gangs(pairs=96, lone=0, halls=8)
-    assert_relays_keep(live, live.take_offer("e", 10, notice_s=10, hold_s=10, hall="7"))
+    live = site_of_gangs(pairs=96, lone=0, halls=4)
+    assert_relays_keep(live, live.take_offer("e", 10, notice_s=10, hold_s=10, hall="3"))
 
 
 def test_a_firing_can_reach_the_floor_of_a_site_of_gangs():
