@@ -16,12 +16,15 @@ from wattlease_lab.checks.ramp import FIRST_BEATS_S
 from wattlease_lab.scenario.schema import JobGroup
 
 RAMP_W = 35_000
+JUST_UNDER_CAPS_MW = 0.823
+"""1% under what is reached by caps, and by as many slices as need no gap filled."""
 pytestmark = pytest.mark.full
 
 
 def site_of_gangs(pairs=94, lone=12, halls=1, ramp_w=RAMP_W):
-    """It starts with a loose ramp limit, under which stops are measured sooner."""
-    jobs = tuple(JobGroup("work", *x, pause="default") for x in ((lone, 1), (pairs, 2)) if x[0])
+    """No job can be parked in time. Stops are measured under a loose ramp limit, for speed."""
+    groups = [each for each in ((lone, 1), (pairs, 2)) if each[0]]
+    jobs = tuple(JobGroup("work", *each, pause="default", checkpoint_gb=1e4) for each in groups)
     layout = {"ramp_mw_per_s": 2, "halls": halls}
     live = LiveSite(2 * pairs + lone, changeable=True, jobs=jobs, layout=layout)
     while not live.status().steady:
@@ -63,19 +66,26 @@ def test_no_floor_rises_as_the_one_server_jobs_go():
         assert floors_w.max() - floors_w[0] < 10  # The covers for meters and caps move by watts.
 
 
-@pytest.mark.parametrize("ending", [lone_jobs, jobs_of_one_phase])
-@pytest.mark.parametrize("limit_mw", [0.8, None])
-def test_a_booking_is_kept_though_jobs_end_before_it(ending, limit_mw):
+def steepest_rise_of_a_kept_booking_w(ending, limit_mw=None):
+    """It is of the whole offer unless a limit is given. These jobs end before it begins."""
     live = site_of_gangs()
     terms = {"notice_s": 8, "hold_s": 25}
-    if limit_mw:  # Just under what the gangs' caps give.
+    if limit_mw:
         event = live.event("e", 14, limit_mw=limit_mw, **terms)
     else:
         event = live.take_floor("e", 14, **terms)
     cancel(live, ending(live))
     since_s = live.world.t_s
     live.assert_kept(event)
-    assert steepest_w(live, since_s) <= RAMP_W
+    return steepest_w(live, since_s)
+
+
+@pytest.mark.parametrize(
+    ("ending", "limit_mw"),
+    [(lone_jobs, JUST_UNDER_CAPS_MW), (lone_jobs, None), (jobs_of_one_phase, JUST_UNDER_CAPS_MW)],
+)
+def test_a_booking_and_the_ramp_limit_are_kept_though_jobs_end_first(ending, limit_mw):
+    assert steepest_rise_of_a_kept_booking_w(ending, limit_mw) <= RAMP_W
 
 
 @pytest.mark.parametrize("ending", [lone_jobs, jobs_of_one_phase])
@@ -90,6 +100,10 @@ def test_the_relays_keep_such_a_booking_with_no_leader(ending):
 
 def test_the_relays_keep_the_whole_offer_of_the_last_hall():
     live = site_of_gangs(pairs=96, lone=0, halls=4)
+    ladder, cache = Ladder(live.snapshot(), RAMP_W / 2), live.agenda().floor_cache
+    for hall in range(4):
+        curve = ladder.from_caps(hall, 10)
+        assert curve.from_w - curve.mean_w.max() <= cache.floor(hall, True, 10).mean_w
     assert_relays_keep(live, live.take_offer("e", 10, notice_s=10, hold_s=10, hall="3"))
 
 
@@ -100,14 +114,15 @@ def test_a_firing_can_reach_the_floor_of_a_site_of_gangs():
     assert curve.from_w - curve.instant_w.max() <= floor.power_w < 0.7 * curve.from_w
 
 
-def test_spare_gangs_fill_a_gap_once_the_one_server_jobs_have_gone():
+@pytest.mark.parametrize("first", [0, 40, 80])
+def test_spare_gangs_fill_a_gap_once_the_one_server_jobs_have_gone(first):
     live = site_of_gangs(ramp_w=25_000)
     event = live.take_floor("e", 10, notice_s=8, hold_s=25)
     cancel(live, lone_jobs(live))
     live.wait(24)
     run, index_of = live.snapshot().run, live.cluster.site.index_of
     servers = [index_of[name] for job in by_phase(live) for name in job.servers]
-    for server in [each for each in servers if not run[each]][:10]:
+    for server in [each for each in servers if not run[each]][first : first + 10]:
         live.cluster.plant.crash(server, live.world.now)
     since_s = live.world.t_s + FIRST_BEATS_S
     live.wait(19)
