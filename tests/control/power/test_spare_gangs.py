@@ -120,6 +120,11 @@ def test_spare_gangs_fill_a_gap_once_the_one_server_jobs_have_gone(first):
     event = live.take_floor("e", 10, notice_s=8, hold_s=25)
     cancel(live, lone_jobs(live))
     live.wait(24)
+    assert_a_gap_is_filled(live, event, first)
+
+
+def assert_a_gap_is_filled(live, event, first):
+    """Ten sliced servers whose phases are neighbours lose power."""
     run, index_of = live.snapshot().run, live.cluster.site.index_of
     servers = [index_of[name] for job in by_phase(live) for name in job.servers]
     for server in [each for each in servers if not run[each]][first : first + 10]:
@@ -138,3 +143,14 @@ def test_one_gangs_end_changes_few_of_the_spares():
     for gone in range(10):
         after = in_every_phase(pulses, np.arange(200) != gone, 0.37, slicing=~spare)
         assert (after != spare).sum() <= 2
+
+
+def test_an_urgent_offer_finds_room_for_spares_in_the_caps_that_land_after_its_deadline():
+    live = site_of_gangs(pairs=80, lone=40, ramp_w=25_000)
+    standing_w = live.agenda().floor_cache.floor(WHOLE_SITE, True, 1).power_w
+    event = live.take_floor("e", 1, hold_s=50)
+    assert event.target_mw * 1e6 < standing_w - 50_000
+    live.wait(2)
+    cancel(live, lone_jobs(live))
+    live.wait(29)
+    assert_a_gap_is_filled(live, event, first=40)

@@ -20,10 +20,13 @@ from wattlease.control.power.ripple_cover import SpareCover
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 RESTORE_S = 10.0
 """No order stops a restore. With more time than this, a confirmation can wait for it to end."""
+FIRST_BEATS_S = 2 * PERIOD_S
+"""The time in which the leader hears of a gap in the slices, and fills it."""
 
 
 class Deepest(NamedTuple):
@@ -106,14 +109,31 @@ class DeepestTerms(ServerTerms):
         gap = WorstGap.of(pulses, pulses.height_w > 0, units, inventory, self.slices_room_w)
         if not (most_share := gap._replace(shiftable_w=0.0).spare_share):
             return None
-        gain_w = excess(self._as_held_w(self._descent.capped_w) - self.level_w) * gangs
-        lone_w = excess(self.level_w - draws.rest_w) * (self.sliced & ~gangs)
+        shares = gap.spare_share, most_share
+        cover, worst_w = self._spares_under(self._descent, gangs, shares)
+        if self._orders.held_w is None or self._descent.left_s >= FIRST_BEATS_S:
+            return cover
+        # It is shed at once, beside the jobs that are there now. Any more spares come only after
+        # the first beats, and by then caps have fallen further, which makes room for them.
+        later = replace(self._descent, left_s=FIRST_BEATS_S)
+        later_cover, later_w = self._spares_under(later, gangs, shares)
+        needed_w = max(later_cover.power_w + later_w - worst_w, cover.share * cover.gain_w.sum())
+        return replace(cover, most_w=min(cover.most_w, float(needed_w)))
+
+    def _spares_under(
+        self, descent: Descent, gangs: Mask, shares: tuple[float, float]
+    ) -> tuple[SpareCover, float]:
+        """Their cover at its end, and the scope's level then with none, under the worst cut."""
+        units, budget = self.units, self.view.inventory.silent_budget
+        level_w = self._as_held_w(descent.reached_w(self._paused)) * self._inside
+        gain_w = excess(self._as_held_w(descent.capped_w) - level_w) * gangs
+        lone_w = excess(level_w - self._load.draws.rest_w) * (self.sliced & ~gangs)
+        lost_w = excess(self.unheard_w - level_w) * self._inside
+        cut_w = cover_w(lost_w, budget)
         # A server that is only capped loses less by being cut off.
-        lost_w = excess(self.unheard_w - self.level_w) * self._inside
-        budget = inventory.silent_budget
-        overlap_w = cover_w(lost_w, budget) - cover_w(lost_w - gain_w, budget)
-        most_w = float(gain_w.sum(dtype=float)) - overlap_w
-        return SpareCover(units.sum(gain_w), units.sum(lone_w), gap.spare_share, most_share, most_w)
+        most_w = float(gain_w.sum(dtype=float)) - cut_w + cover_w(lost_w - gain_w, budget)
+        cover = SpareCover(units.sum(gain_w), units.sum(lone_w), *shares, most_w)
+        return cover, float(level_w.sum(dtype=float)) + cut_w
 
     @derived
     def _ripple_w(self) -> float:
