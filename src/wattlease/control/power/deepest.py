@@ -41,6 +41,9 @@ class Deepest(NamedTuple):
     """Servers that are only capped."""
     held_w: Floats | None = None
     """For a request that is shed at once: the levels to which servers are already bound."""
+    for_a_drop: bool = False
+    """A reserve owes no level, but a drop from whatever load is left. Room that it kept today for
+    tomorrow's spare gangs would go with the jobs whose end calls for them."""
 
     def terms(self, view: SiteSnapshot, at: LeaseTime) -> "DeepestTerms":
         return DeepestTerms(view, self, round(at - view.now, 6))
@@ -107,7 +110,8 @@ class DeepestTerms(ServerTerms):
             return None
         pulses = draws.pulses(units, self._least_cap_w, self._paused)
         gap = WorstGap.of(pulses, pulses.height_w > 0, units, inventory, self.slices_room_w)
-        if not (most_share := gap._replace(shiftable_w=0.0).spare_share):
+        later_gap = gap if self._orders.for_a_drop else gap._replace(shiftable_w=0.0)
+        if not (most_share := later_gap.spare_share):
             return None
         shares = gap.spare_share, most_share
         cover, worst_w = self._spares_under(self._descent, gangs, shares)
