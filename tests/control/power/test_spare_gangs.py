@@ -5,7 +5,6 @@ import pytest
 
 from tests.control.events.test_reserves import book
 from tests.control.live import LiveSite
-from tests.control.plan.test_over_delivery import once_timed
 from tests.control.power.test_gaps import by_phase
 from tests.control.power.test_ramp import steepest_w
 from wattlease.control.plan.spares import in_every_phase
@@ -149,10 +148,9 @@ def test_one_gangs_end_changes_few_of_the_spares():
 
 def test_an_urgent_offer_finds_room_for_spares_in_the_caps_that_land_after_its_deadline():
     live = site_of_gangs(pairs=80, lone=40, ramp_w=25_000)
-    once_timed(live)
     standing_w = live.agenda().floor_cache.floor(WHOLE_SITE, True, 1).power_w
     event = live.take_floor("e", 1, hold_s=50)
-    assert event.target_mw * 1e6 < standing_w
+    assert event.target_mw * 1e6 < standing_w - 50_000
     live.wait(2)
     cancel(live, lone_jobs(live))
     live.wait(29)

@@ -1,6 +1,7 @@
 """The deepest orders: every lowest cap, and every pause that helps and that the ramp can bear."""
 
 from dataclasses import replace
+from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +30,19 @@ FIRST_BEATS_S = 2 * PERIOD_S
 """The time in which the leader hears of a gap in the slices, and fills it."""
 
 
+class Owed(Enum):
+    """What a floor is for, which decides how much room it keeps for spare gangs."""
+
+    LEVEL = auto()
+    """Any jobs may end before it falls due."""
+    LEVEL_AT_ONCE = auto()
+    """It is due within the first beats, beside the jobs that are there now. More spares can be
+    needed only after those, when caps have fallen further and so have made room for them."""
+    DROP = auto()
+    """A reserve's, from whatever load is left. Room that it kept for later spares would go with
+    the jobs whose end calls for them."""
+
+
 class Deepest(NamedTuple):
     """They start from every job at full draw, since any may be there when shedding begins."""
 
@@ -41,9 +55,7 @@ class Deepest(NamedTuple):
     """Servers that are only capped."""
     held_w: Floats | None = None
     """For a request that is shed at once: the levels to which servers are already bound."""
-    for_a_drop: bool = False
-    """A reserve owes no level, but a drop from whatever load is left. Room that it kept today for
-    tomorrow's spare gangs would go with the jobs whose end calls for them."""
+    owed: Owed = Owed.LEVEL
 
     def terms(self, view: SiteSnapshot, at: LeaseTime) -> "DeepestTerms":
         return DeepestTerms(view, self, round(at - view.now, 6))
@@ -110,15 +122,13 @@ class DeepestTerms(ServerTerms):
             return None
         pulses = draws.pulses(units, self._least_cap_w, self._paused)
         gap = WorstGap.of(pulses, pulses.height_w > 0, units, inventory, self.slices_room_w)
-        later_gap = gap if self._orders.for_a_drop else gap._replace(shiftable_w=0.0)
+        later_gap = gap if self._orders.owed is Owed.DROP else gap._replace(shiftable_w=0.0)
         if not (most_share := later_gap.spare_share):
             return None
         shares = gap.spare_share, most_share
         cover, worst_w = self._spares_under(self._descent, gangs, shares)
-        if self._orders.held_w is None or self._descent.left_s >= FIRST_BEATS_S:
+        if self._orders.owed is not Owed.LEVEL_AT_ONCE:
             return cover
-        # It is shed at once, beside the jobs that are there now. Any more spares come only after
-        # the first beats, and by then caps have fallen further, which makes room for them.
         later = replace(self._descent, left_s=FIRST_BEATS_S)
         later_cover, later_w = self._spares_under(later, gangs, shares)
         needed_w = max(later_cover.power_w + later_w - worst_w, cover.share * cover.gain_w.sum())

@@ -26,7 +26,7 @@ class SpareCover:
     most_share: float
     """Of the gangs that are spares: now, and with no job of one server left."""
     most_w: float
-    """What it would cost to slice no gang at all."""
+    """It is never more than this, such as what it would cost to slice no gang at all."""
 
     @property
     def power_w(self) -> float:
