@@ -68,3 +68,13 @@ def test_above_every_load_that_was_measured_the_whole_overhead_may_follow():
         overheads.note(Measured(100.0 if second < 20 else 60.0, 20.0), second)
     assert overheads.curve.at_total_w(110) == 20
     assert overheads.curve.at_total_w(180) == pytest.approx(30)
+
+
+def test_other_load_that_comes_on_in_a_deep_window_hides_no_growth():
+    overheads = Overheads()
+    course = (
+        [Measured(100.0, 25.0)] * 20 + [Measured(40.0, 10.0)] * 20 + [Measured(40.0, 22.0)] * 40
+    )
+    for second, measured in enumerate(course):
+        overheads.note(measured, second)
+    assert overheads.curve.at_total_w(137) == pytest.approx(37)

@@ -65,5 +65,7 @@ class Overheads:
         load_w = max((each.load_w for at, each in seen if at < now - SHOWN_S), default=0.0)
         load_w = max(load_w, low.load_w)
         grown_w = OverheadCurve(low, low).most_per_w * (load_w - low.load_w)
-        overhead_w = min(max(each.overhead_w for _, each in seen), low.overhead_w + grown_w)
-        self.curve = OverheadCurve(low, Measured(load_w, overhead_w))
+        # All that it has moved by may come on top of today's, since other load can have risen.
+        overheads_w = [each.overhead_w for _, each in seen]
+        grown_w = min(grown_w, max(overheads_w) - min(overheads_w))
+        self.curve = OverheadCurve(low, Measured(load_w, low.overhead_w + grown_w))
