@@ -23,7 +23,7 @@ Releases stay as the fallback, for sites that have only gangs and for format 4.
   from its first readings, and the placed phases, which are even as a whole, are back for the next event. Logging shifts was rejected: a new leader could not tell which of them had arrived.
 - To the slicer, a later phase is an earlier calendar. It already ran in both the old and the new slices for a period after a step of the calendar, so no stall gets longer.
 - During that period the job draws twice. So new slices may fill a scope only up to the peak that it has anyway, plus what the target and the ramp have spare, and the envelope counts the former slices.
-- Admission counts gangs' slices only as far as one-server jobs could fill the worst cut.
+- Admission counts gangs' slices only as far as one-server jobs could fill the worst cut. [Spare gangs](spare-gangs.md) have since replaced this rule.
 - The leader's own stops go in the order that it uses for releases. If no stop fits, it shifts another job into that one's place in the same round.
 
 ## What failed
