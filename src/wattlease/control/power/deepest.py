@@ -1,28 +1,46 @@
 """The deepest orders: every lowest cap, and every pause that helps and that the ramp can bear."""
 
 from dataclasses import replace
+from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Mask, excess, only_largest, select
 from wattlease.control.bounds.allowances import overhead_margin_w
-from wattlease.control.bounds.cover import most_cut_off
+from wattlease.control.bounds.cover import cover_w, most_cut_off
 from wattlease.control.bounds.descent import Descent, Outset
 from wattlease.control.bounds.failed_caps import CapRisk
 from wattlease.control.bounds.terms import Losses, ServerTerms
 from wattlease.control.frozen import derived
 from wattlease.control.groups import Groups
 from wattlease.control.plan.balance import too_uneven
-from wattlease.control.plan.gaps import unfillable
+from wattlease.control.plan.spares import WorstGap
 from wattlease.control.power.load import Load
+from wattlease.control.power.ripple_cover import SpareCover
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 RESTORE_S = 10.0
 """No order stops a restore. With more time than this, a confirmation can wait for it to end."""
+FIRST_BEATS_S = 2 * PERIOD_S
+"""The time in which the leader hears of a gap in the slices, and fills it."""
+
+
+class Owed(Enum):
+    """What a floor is for, which decides how much room it keeps for spare gangs."""
+
+    LEVEL = auto()
+    """Any jobs may end before it falls due."""
+    LEVEL_AT_ONCE = auto()
+    """It is due within the first beats, beside the jobs that are there now. More spares can be
+    needed only after those, when caps have fallen further and so have made room for them."""
+    DROP = auto()
+    """A reserve's, from whatever load is left. Room that it kept for later spares would go with
+    the jobs whose end calls for them."""
 
 
 class Deepest(NamedTuple):
@@ -37,6 +55,7 @@ class Deepest(NamedTuple):
     """Servers that are only capped."""
     held_w: Floats | None = None
     """For a request that is shed at once: the levels to which servers are already bound."""
+    owed: Owed = Owed.LEVEL
 
     def terms(self, view: SiteSnapshot, at: LeaseTime) -> "DeepestTerms":
         return DeepestTerms(view, self, round(at - view.now, 6))
@@ -96,6 +115,40 @@ class DeepestTerms(ServerTerms):
         """At its worst, slicing is no worse than capping."""
         return self._unsliced_w
 
+    def spare_cover(self) -> SpareCover | None:
+        """Gaps add up over all scopes that are limited, so the whole site's jobs set the shares."""
+        units, draws, inventory = self.units, self._load.draws, self.view.inventory
+        if not (gangs := self.sliced & units.servers(units.size > 1)).any():
+            return None
+        pulses = draws.pulses(units, self._least_cap_w, self._paused)
+        gap = WorstGap.of(pulses, pulses.height_w > 0, units, inventory, self.slices_room_w)
+        later_gap = gap if self._orders.owed is Owed.DROP else gap._replace(shiftable_w=0.0)
+        if not (most_share := later_gap.spare_share):
+            return None
+        shares = gap.spare_share, most_share
+        cover, worst_w = self._spares_under(self._descent, gangs, shares)
+        if self._orders.owed is not Owed.LEVEL_AT_ONCE:
+            return cover
+        later = replace(self._descent, left_s=FIRST_BEATS_S)
+        later_cover, later_w = self._spares_under(later, gangs, shares)
+        needed_w = max(later_cover.power_w + later_w - worst_w, cover.share * cover.gain_w.sum())
+        return replace(cover, most_w=min(cover.most_w, float(needed_w)))
+
+    def _spares_under(
+        self, descent: Descent, gangs: Mask, shares: tuple[float, float]
+    ) -> tuple[SpareCover, float]:
+        """Their cover at its end, and the scope's level then with none, under the worst cut."""
+        units, budget = self.units, self.view.inventory.silent_budget
+        level_w = self._as_held_w(descent.reached_w(self._paused)) * self._inside
+        gain_w = excess(self._as_held_w(descent.capped_w) - level_w) * gangs
+        lone_w = excess(level_w - self._load.draws.rest_w) * (self.sliced & ~gangs)
+        lost_w = excess(self.unheard_w - level_w) * self._inside
+        cut_w = cover_w(lost_w, budget)
+        # A server that is only capped loses less by being cut off.
+        most_w = float(gain_w.sum(dtype=float)) - cut_w + cover_w(lost_w - gain_w, budget)
+        cover = SpareCover(units.sum(gain_w), units.sum(lone_w), *shares, most_w)
+        return cover, float(level_w.sum(dtype=float)) + cut_w
+
     @derived
     def _ripple_w(self) -> float:
         """Its peak may be highest before the caps have settled, or after."""
@@ -126,9 +179,6 @@ class DeepestTerms(ServerTerms):
         crossing = view.units.cross(self._orders.scope)
         whole = units.servers(units.tally(self._inside) > 0) if crossing else self._inside
         pulses = load.draws.pulses(units, self._least_cap_w, paused & whole)
-        if (bare := unfillable(pulses, units, view, room_w)).any():
-            paused &= ~units.servers(bare)
-            pulses = replace(pulses, height_w=pulses.height_w * ~bare)
         if (uneven := too_uneven(pulses, pulses.ripple_w(), view.inventory.site, room_w)).any():
             paused &= ~units.servers(uneven)
             pulses = replace(pulses, height_w=pulses.height_w * ~uneven)
