@@ -31,6 +31,14 @@ It is also not needed: a parked job comes back as a new instance, and passes the
 | Let time limits run on under caps | A job would fail for time that we took from it |
 | **One footprint, worked out from the present state** | It moves with the load, so a pair that only just fitted can later read as at risk |
 
+## The test of pairs
+
+`tests/control/power/test_pairs.py` books any two of ten kinds of commitment up to their whole offers, with and without a minute ramp, and judges by the true power. It also checks that each order which holds a job back lies in a footprint that was admitted.
+Of its 200 such cases, 72 have been played under one seed, most of them before the last changes, and all passed. Of 16 that were played on 7eb23891, two failed: a reserve gave 78%, and an event reached 131% of its target.
+The whole set, and the share of acceptances before and after, have yet to be measured.
+
+On the demo's site with real daemons, an hour's reserve is now offered 106 kW where a short one gets 113. The difference is the room for saves.
+
 ## What it still assumes
 
 - A firing on frequency is over within an hour of the end of its period and hold. Nothing bounds it, and an endless footprint would forbid all parking after any such reserve.
