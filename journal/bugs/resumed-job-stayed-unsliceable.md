@@ -8,6 +8,10 @@
 
 **Fix.** One that says `never` has nothing to thaw, and is not kept.
 
+**Still open.** That was not enough: on real Slurm the jobs were registered as `slice` a second after their resume, and the event was missed as before.
+A new registration has no measured stop, and the leader measures none within 45 s of an event. A whole fix keeps the registration through the suspension.
+For that, every thaw must first learn to leave alone the processes that Slurm has stopped.
+
 **Test.** `test_a_job_that_is_resumed_under_a_hold_can_be_sliced_again`.
 
 **Cost.** None is known.
