@@ -12,9 +12,9 @@ SERVERS = 40
 SAVE_S = 300
 
 
-def site(pause):
+def site(pause, **more):
     """Its storage is too slow for parking to stand in for pauses."""
-    jobs = (JobGroup("work", SERVERS, pause=pause, checkpoint_gb=100),)
+    jobs = (JobGroup("work", SERVERS, pause=pause, checkpoint_gb=100, **more),)
     return LiveSite(SERVERS, layout={"ramp_mw_per_s": 0.1, "storage_gb_per_s": 1}, jobs=jobs)
 
 
@@ -49,14 +49,17 @@ def test_the_whole_one_second_offer_is_kept(pause, notice_s, deadline_s, after_s
     assert most_mw(live, event) <= 1.03 * event.target_mw
 
 
-def test_those_jobs_are_then_measured_themselves():
-    live = site("slice")
+@pytest.mark.parametrize(("every_s", "most_saving"), [(1800, 1), (1e6, 0)])
+def test_those_jobs_are_then_measured_themselves(every_s, most_saving):
+    live = site("slice", checkpoint_every_s=every_s)
     killed = upgrade_the_leader(live)
     live.wait(5)
     killed.revive()
     live.wait(5)
     live.settle()
     assert live.leader.ledger.state.last_sampled == SERVERS
-    assert live.status().stops[0].jobs_measured >= SERVERS - 1
+    assert live.status().stops[0].jobs_measured >= SERVERS - most_saving
+    for job in live.leader.ledger.state.jobs.values():
+        assert job.stop or live.ask(api.GetJob(job.id)).action == "saving"
     live.wait(SAVE_S)  # One job at a time is saving, and is measured only after that.
     assert live.status().stops[0].jobs_measured == SERVERS
