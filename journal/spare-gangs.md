@@ -35,7 +35,7 @@ The floor counts every gang as sliced, and adds a cover for the spares. It names
 | floor for | its cover | on `rated` |
 | --- | --- | --- |
 | a booking, a standing limit, or any deadline from 4.4 s | the spares with no job of one server left, less what those jobs' slices draw | 2.2 MW at 10 s, where 19.3 MW are still offered. 3.5 MW for a standing limit of 1 s |
-| a sooner deadline | the same, less what caps go on to give by 4.4 s | 0.55 MW at 1 s. Without this step the offer was 14.45 MW |
+| a sooner deadline | the same, less what caps go on to give by 4.4 s | the offer for 1 s is 17.8 MW, where it was 18.0. Without this step it was 14.45 MW |
 | a reserve | only the spares that are needed now | nothing. A reserve owes a drop, so room kept today would leave with the jobs |
 
 On 200 servers with 94 gangs of two, a model tester measured the offer for 10 s at 708 kW, where it had been 838. A site of gangs alone is offered more than before.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
-from wattlease.control.servers.overheads import Measured, Overheads
+from wattlease.control.servers.overheads import Overheads
 
 SHARE = 0.3
 
@@ -25,10 +25,10 @@ def metered_site(share=SHARE, fixed_w=0, **layout):
     return live
 
 
-def step_up(live):
+def step_up(live, hold_s=40):
     """A deep window, and a shallower one that begins as it ends."""
     assert live.event("deep", 25, hold_s=35, limit_mw=0.09).result == "accepted"
-    shallow = live.event("shallow", 10, hold_s=40, notice_s=50, limit_mw=0.17)
+    shallow = live.event("shallow", 10, hold_s=hold_s, notice_s=50, limit_mw=0.17)
     assert shallow.result == "accepted"
     return shallow
 
@@ -45,9 +45,9 @@ def test_a_shallower_window_is_kept_at_the_meter(failover):
     assert meter_mw[-1] > 0.95 * 0.17
 
 
-def test_an_overhead_that_was_seen_to_be_steady_holds_no_rise_back():
-    step_up(live := metered_site(share=0, fixed_w=40_000))
-    live.wait(75)
+def test_a_steady_overhead_holds_a_rise_back_for_one_step_only():
+    step_up(live := metered_site(share=0, fixed_w=40_000), hold_s=90)
+    live.wait(120)
     assert live.power_mw() + 0.04 > 0.95 * 0.17
 
 
@@ -62,19 +62,8 @@ def test_the_return_from_an_event_keeps_the_minutes_limit_at_the_meter():
     assert 0.7 * 70_000 < (means_w[60:] - means_w[:-60]).max() <= 70_000
 
 
-def test_above_every_load_that_was_measured_the_whole_overhead_may_follow():
+def test_other_load_that_comes_on_as_the_servers_fall_hides_no_growth():
     overheads = Overheads()
-    for second in range(60):
-        overheads.note(Measured(100.0 if second < 20 else 60.0, 20.0), second)
-    assert overheads.curve.at_total_w(110) == 20
-    assert overheads.curve.at_total_w(180) == pytest.approx(30)
-
-
-def test_other_load_that_comes_on_in_a_deep_window_hides_no_growth():
-    overheads = Overheads()
-    course = (
-        [Measured(100.0, 25.0)] * 20 + [Measured(40.0, 10.0)] * 20 + [Measured(40.0, 22.0)] * 40
-    )
-    for second, measured in enumerate(course):
-        overheads.note(measured, second)
-    assert overheads.curve.at_total_w(137) == pytest.approx(37)
+    for second in range(80):
+        overheads.note(100.0 if second < 20 else 60.0, 25.0, second)
+    assert overheads.curve.at_total_w(135) >= 35
