@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
-from wattlease.control.servers.overheads import Overheads
+from wattlease.control.servers.overheads import Measured, Overheads
 
 SHARE = 0.3
 
@@ -45,9 +45,9 @@ def test_a_shallower_window_is_kept_at_the_meter(failover):
     assert meter_mw[-1] > 0.95 * 0.17
 
 
-def test_a_steady_overhead_holds_a_rise_back_for_one_step_only():
-    step_up(live := metered_site(share=0, fixed_w=40_000), hold_s=90)
-    live.wait(120)
+def test_a_steady_overhead_holds_a_rise_back_only_for_some_steps():
+    step_up(live := metered_site(share=0, fixed_w=40_000), hold_s=130)
+    live.wait(160)
     assert live.power_mw() + 0.04 > 0.95 * 0.17
 
 
@@ -65,5 +65,5 @@ def test_the_return_from_an_event_keeps_the_minutes_limit_at_the_meter():
 def test_other_load_that_comes_on_as_the_servers_fall_hides_no_growth():
     overheads = Overheads()
     for second in range(80):
-        overheads.note(100.0 if second < 20 else 60.0, 25.0, second)
+        overheads.note(Measured(100.0 if second < 20 else 60.0, 25.0), second)
     assert overheads.curve.at_total_w(135) >= 35

@@ -1,7 +1,6 @@
 """What the site meter will show beyond the servers, once they have risen.
 
-Losses and fans follow the load, and the leader learns of that only seconds after a rise. No history
-proves that an overhead is steady, since other load may have come on just as the servers fell.
+Losses and fans follow the load, and the leader learns of that only seconds after a rise.
 """
 
 from collections import deque
@@ -10,41 +9,62 @@ from typing import NamedTuple
 from wattlease.control.ramp_limit import MOST_OVERHEAD_PER_W
 from wattlease.model.timing import LeaseTime
 
+SHOWN_S = 10.0
+"""The overhead that comes with a load has been measured within this."""
 RECENT_S = 30.0
-"""A rise counts from the lowest load of this long, since a meter that lags reads low in a climb."""
+"""A rise counts from the lowest load of this long, since a meter that lags reads low in a climb.
+Nothing older shows that an overhead is steady: other load may have come on since servers fell."""
+
+
+class Measured(NamedTuple):
+    load_w: float
+    """The servers' power."""
+    overhead_w: float
 
 
 class OverheadCurve(NamedTuple):
-    """An overhead, with the servers' power at which it was measured. All of it may follow that."""
+    """A line from `low` to `high`. Beyond that, all of the overhead may follow the load."""
 
-    load_w: float
-    overhead_w: float
+    low: Measured
+    high: Measured
 
     @property
     def most_per_w(self) -> float:
         """What it can grow by for each watt of the servers."""
-        return min(max(self.overhead_w, 0.0) / self.load_w, MOST_OVERHEAD_PER_W)
+        return min(max(self.high.overhead_w, 0.0) / self.high.load_w, MOST_OVERHEAD_PER_W)
 
     def at_total_w(self, total_w: float) -> float:
-        """The overhead once the site meter has risen to `total_w`. 0 if that is no rise."""
-        if (rise_w := total_w - self.load_w - self.overhead_w) <= 0:
-            return 0.0
-        return self.overhead_w + rise_w * self.most_per_w / (1 + self.most_per_w)
+        """The overhead once the site meter has risen to `total_w`."""
+        low_w, high_w = sum(self.low), sum(self.high)
+        if total_w >= high_w:
+            share = self.most_per_w / (1 + self.most_per_w)
+            return self.high.overhead_w + share * (total_w - high_w)
+        if total_w <= low_w:
+            return 0.0  # That is no rise.
+        way = (total_w - low_w) / (high_w - low_w)
+        return self.low.overhead_w + way * (self.high.overhead_w - self.low.overhead_w)
 
 
 class Overheads:
-    """The overheads that this leader has lately measured, one a second."""
+    """The overheads that this leader has lately measured, one a second, each with its load."""
 
     def __init__(self) -> None:
-        self._seen: deque[tuple[LeaseTime, OverheadCurve]] = deque()
+        self._seen: deque[tuple[LeaseTime, Measured]] = deque()
         self.curve: OverheadCurve | None = None
         """None on a site with no meter, and until one has been believed."""
 
-    def note(self, load_w: float, overhead_w: float, now: LeaseTime) -> None:
+    def note(self, measured: Measured, now: LeaseTime) -> None:
         seen = self._seen
-        if load_w <= 0 or (seen and now < seen[-1][0] + 1):
+        if measured.load_w <= 0 or (seen and now < seen[-1][0] + 1):
             return
-        seen.append((now, OverheadCurve(load_w, overhead_w)))
+        seen.append((now, measured))
         while seen[0][0] < now - RECENT_S:
             seen.popleft()
-        self.curve = min(each for _, each in seen)
+        low = min(each for _, each in seen)
+        load_w = max((each.load_w for at, each in seen if at < now - SHOWN_S), default=0.0)
+        load_w = max(load_w, low.load_w)
+        grown_w = OverheadCurve(low, low).most_per_w * (load_w - low.load_w)
+        # All that it has moved by may come on top of today's, since other load can have risen.
+        overheads_w = [each.overhead_w for _, each in seen]
+        grown_w = min(grown_w, max(overheads_w) - min(overheads_w))
+        self.curve = OverheadCurve(low, Measured(load_w, low.overhead_w + grown_w))
