@@ -13,7 +13,7 @@ On real daemons the two cases now keep their limits.
 | --- | --- |
 | Never let the overhead fall in an event. | Reasoned only. A site would give a quarter more than it sold, and a standing limit never ends. |
 | Make each raise need more room. | Reasoned only. The plan makes room for just a gang's own draw, so the gang would never start. |
-| Let it grow only to the highest overhead seen. | Built. A second model tester switched on 10 kW of other load in the deep window, and got 109%. |
+| Let it grow only to the highest overhead of 15 minutes. | Built. A second model tester switched on 10 kW of other load in the deep window, and got 109%. |
 | Let it grow by all that it has moved in 15 minutes. | Built. The same case gave 105%: the other load came on before the fall of the overhead had been measured. |
 | Trust no history at all. | Built. A meter that failed early in an event then left the site 7% under its target for good. |
 

@@ -14,6 +14,8 @@ SHOWN_S = 10.0
 RECENT_S = 30.0
 """A rise counts from the lowest load of this long, since a meter that lags reads low in a climb.
 Nothing older shows that an overhead is steady: other load may have come on since servers fell."""
+MOST_KEPT = 900
+"""Of seconds. While the meter has failed, its last measurements count for this long."""
 
 
 class Measured(NamedTuple):
@@ -49,22 +51,21 @@ class Overheads:
     """The overheads that this leader has lately measured, one a second, each with its load."""
 
     def __init__(self) -> None:
-        self._seen: deque[tuple[LeaseTime, Measured]] = deque()
+        self._seen: deque[tuple[LeaseTime, Measured]] = deque(maxlen=MOST_KEPT)
         self.curve: OverheadCurve | None = None
         """None on a site with no meter, and until one has been believed."""
 
-    def note(self, measured: Measured, now: LeaseTime) -> None:
+    def note(self, measured: Measured, now: LeaseTime, fresh: bool = True) -> None:
+        """Unless the meter is `fresh`, what it last showed is all that there is to go by."""
         seen = self._seen
         if measured.load_w <= 0 or (seen and now < seen[-1][0] + 1):
             return
         seen.append((now, measured))
-        while seen[0][0] < now - RECENT_S:
+        while fresh and seen[0][0] < now - RECENT_S:
             seen.popleft()
-        low = min(each for _, each in seen)
+        low = min(each for at, each in seen if at > now - RECENT_S)
         load_w = max((each.load_w for at, each in seen if at < now - SHOWN_S), default=0.0)
         load_w = max(load_w, low.load_w)
         grown_w = OverheadCurve(low, low).most_per_w * (load_w - low.load_w)
-        # All that it has moved by may come on top of today's, since other load can have risen.
-        overheads_w = [each.overhead_w for _, each in seen]
-        grown_w = min(grown_w, max(overheads_w) - min(overheads_w))
-        self.curve = OverheadCurve(low, Measured(load_w, low.overhead_w + grown_w))
+        overhead_w = min(max(each.overhead_w for _, each in seen), low.overhead_w + grown_w)
+        self.curve = OverheadCurve(low, Measured(load_w, overhead_w))
