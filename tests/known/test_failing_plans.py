@@ -11,13 +11,35 @@ from pathlib import Path
 
 import pytest
 
-from tests.known.marks import known, setting_up
+from tests.known.marks import known, require, setting_up
 from wattlease_lab.backends.simulated.fleet.plan import load_any_plan
 from wattlease_lab.backends.simulated.fleet.run import FleetRun
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
+BROKEN = {
+    "fleet-519850780": {"load"},
+    "fleet-519851755": {"target"},
+    "fleet-519852505": {"offer"},
+    "fleet-536107810": {"envelope"},
+    "fleet-65000546": {"shares"},
+    "large-519850418": {"process"},
+    "large-519851903": {"ramp book"},
+    "large-519851993": {"process"},
+    "large-519852623": {"envelope"},
+    "large-519853178": {"envelope"},
+    "mandatory-limits-519850520": {"incomplete"},
+    "minute-ramps-536107899": {"minute ramp"},
+    "minute-ramps-61000215-under-4": {"minute ramp"},
+    "minute-ramps-61000246": {"minute ramp"},
+    "plain-519852285": {"load"},
+    "plain-519852690": {"load"},
+    "racks-519851437": {"target"},
+    "slow-rounds-519851232": {"process"},
+    "standing-limits-519852079": {"ramp"},
+}
+"""The rules that each is known to break. To break any other is a new bug."""
 
 
 @pytest.mark.full
@@ -30,4 +52,7 @@ def test_a_plan_from_a_sweep_passes(stored, tmp_path):
     with setting_up():
         plan = load_any_plan(path)
         outcome = (Run(plan) if isinstance(plan, SimPlan) else FleetRun(plan)).play()
+    rules = BROKEN[stored.name.removesuffix(".json.xz")]
+    others = [each for each in outcome.violations if each.rule not in rules]
+    require(not others, others)
     assert outcome.violations == []
