@@ -54,14 +54,16 @@ def test_a_firing_and_a_drop_give_their_sum(live, called, programme, hall):
 
 
 @pytest.mark.parametrize("first", [{"drop_mw": 2 * MW}, {"limit_mw": 0.082}], ids=["drop", "limit"])
-@pytest.mark.parametrize("hall", "01")
-def test_a_halls_drop_that_follows_what_the_baseline_shows_is_not_added_again(live, first, hall):
+@pytest.mark.parametrize(("hall", "notice_s"), [("0", 0), ("0", 20), ("1", 20)])
+def test_a_halls_drop_that_follows_what_the_baseline_shows_is_not_added_again(
+    live, first, hall, notice_s
+):
     reserve(live, hold_s=100)
     before_mw, shown = live.power_mw(), live.event("first", 10, 30, hall="0", **first)
     live.wait(25)
     call(live)
     live.wait(3)
-    following = live.event("next", 10, 60, 20, drop_mw=2 * MW, hall=hall)
+    following = live.event("next", 10, 80 - notice_s, notice_s, drop_mw=2 * MW, hall=hall)
     assert following.result == shown.result == "accepted"
     live.wait(40)
     assert 3 * MW <= given_mw(live, before_mw, 20) < 3.5 * MW
