@@ -19,6 +19,7 @@ from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
+    "15-under-30": {"ramp"},
     "fleet-519850780": {"load"},
     "fleet-519851755": {"target"},
     "fleet-519852505": {"offer"},
