@@ -94,9 +94,9 @@ Again, a reader who wrote none of them read the changes to existing tests, plans
 | `test_those_jobs_are_then_measured_themselves` wants 39 of 40 jobs, and the last 300 s later | The reason holds: that job is saving, and is measured 265 s later. But **wider than its reason**, since any job could be late | The late job must be saving. With no routine saves, all 40 are due at the old time |
 | The known plan 61000246 begins with a limit, since its drop is now refused | Sound: the refusal hid an open bug. Against 17.5 kW a minute, the old plan counted 24.4 kW on `7eb23891`, and the new one counts 23.8 kW now, both up to 183 s. But the plan as drawn was no longer run | That plan passes, and is kept among the stored ones |
 | `test_gaps.py`: spare gangs have rungs above every cap, where they had none | Looser, with a reason: the ladder must reach the floor, and a target comes before the ramp limit. Its cut and its limit on true power are the same | |
-| On real Slurm, a job that leaves an ended reservation may log `limit_not_set` | **Wider than its reason.** One refusal is by design, and any number pass | Open: it should allow one |
-| A hall's drop that follows a firing has 20 s of notice, where it had none | **Weaker.** It gained a second hall, but lost two cases that still pass | Open: both timings should run |
-| A killed keeper's orphan is ended by the runner, and not by the test | Right for the new behaviour. But the orphan now dies at once, so the test can hardly see an exit code that comes without proof | Open: it needs an orphan that outlasts the kill |
+| On real Slurm, a job that leaves an ended reservation may log `limit_not_set` | **Wider than its reason.** One refusal is by design, and any number pass | It allows one |
+| A hall's drop that follows a firing has 20 s of notice, where it had none | **Weaker.** It gained a second hall, but lost two cases that still pass | Both timings run |
+| A killed keeper's orphan is ended by the runner, and not by the test | Right for the new behaviour. But the orphan now dies at once, so the test can hardly see an exit code that comes without proof | Its orphan now outlasts the first kills |
 | Upgrades are tested beside 0.5.0, and not 0.4.0 | Stricter: whole plans, and the unmodified gang must save. Cases of running in format 4 went with that behaviour. Later fields are now made by trimming format 5 | |
 | A sandbox waits for its first baseline | Follows the new refusal of drops in a site's first 10 s | |
 | Slurm's steps and suspended jobs, probes' timeouts, a limit beside another buyer's drop, a guest that asks again, a loader with no handler | Each old test asserted or used the bug. Tolerances are the same | |

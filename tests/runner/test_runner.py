@@ -24,7 +24,7 @@ from wattlease.model.jobs import JobSpec
 from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
 from wattlease.runner.folders import LOG_FILE_BYTES, LOG_TAIL_BYTES
-from wattlease.runner.groups import cgroup_parent
+from wattlease.runner.groups import Cgroup, Family, cgroup_parent
 from wattlease.runner.settings import JobSettings, job_account, job_settings
 from wattlease.runner.state_folder import KEPT_RANKS
 
@@ -132,13 +132,16 @@ def test_what_the_first_process_leaves_behind_is_killed(yard, cgroups):
 
 
 @either_way
-def test_a_killed_keeper_is_no_proof_that_the_job_is_gone(yard, cgroups):
+def test_a_killed_keeper_is_no_proof_that_the_job_is_gone(yard, cgroups, monkeypatch):
     [runner] = yard.launch_gang(shell("echo $$ > pid; echo begun; exec sleep 1000"), cgroups)
     eventually(lambda: runner.log(1))
     keeper = json.loads(record_of(yard).read_text())["keeper"][0]
     os.kill(keeper, signal.SIGKILL)
     eventually(lambda: procfs.look(keeper) is None)
-    assert scan(runner).exit_code is None
+    with monkeypatch.context() as unkillable:  # As a process is that waits for a hung disk.
+        for kind in (Cgroup, Family):
+            unkillable.setattr(kind, "end", lambda _: False)
+        assert [scan(runner).exit_code for _ in range(5)] == [None] * 5
     assert exit_code(runner, 20) == 255, "nobody would read its output, or learn how it ends"
     assert procfs.look(int((yard.work() / "pid").read_text())) is None
 

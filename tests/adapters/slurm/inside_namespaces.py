@@ -180,6 +180,7 @@ def test_a_job_leaves_its_reservation_only_once_that_has_really_ended(yard):
     eventually(lambda: world.run() or slurm.show(job, "Reservation") != "class", 45 + CHECK_S)
     assert time.time() > extended_at + 40
     assert slurm.show(job, "TimeLimit") in ("00:06:00", "00:07:00")
+    assert world.logged.count("limit_not_set") <= 1  # Its partition refuses the first way.
     world.run(int(LIMIT_CHECK_S))
     assert world.registered() == [(f"slurm:{job}", "g1", "slice")]
 
