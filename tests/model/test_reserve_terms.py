@@ -1,4 +1,4 @@
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -31,3 +31,10 @@ def test_weekday_evenings_follow_the_local_clock_through_a_change_of_season():
 def test_terms_that_make_no_sense_say_why(end, more, message):
     with pytest.raises(ValueError, match=message):
         ReserveRequest("r", 1, at("2030-01-01T00:00Z"), at(end), 1, 30, **more)
+
+
+def test_a_period_that_begins_in_the_skipped_hour_keeps_its_length():
+    start, length = datetime.fromisoformat("2027-03-27T02:45+01:00"), timedelta(minutes=30)
+    repeat = Repeat(start + timedelta(days=3), zone="Europe/Oslo")
+    periods = ReserveRequest("r", 1, start, start + length, 2, 10, repeat=repeat).periods()
+    assert {until - since for since, until in periods} == {length}

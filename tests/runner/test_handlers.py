@@ -137,10 +137,11 @@ def test_a_job_is_still_told_when_the_busier_of_its_two_tasks_has_finished(yard)
     assert kept(tell(yard, job(yard, body, wrapper), word="over")) == "saved"
 
 
-def test_a_wrapper_in_python_does_not_pass_the_signal_to_a_deaf_last_stage(yard):
+@pytest.mark.parametrize("gap_s", [0, 1])
+def test_a_wrapper_in_python_does_not_pass_the_signal_to_a_deaf_last_stage(yard, gap_s):
     body = "signal.signal(10, lambda *_: os.kill(stage, 10))"
     body += f"\nif not (stage := os.fork()): sum(range(2 * 10**7)); {WORKS}; os._exit(0)"
-    body += "\nos.wait(); import subprocess"
+    body += f"\nos.wait(); time.sleep({gap_s}); import subprocess"
     body += "; stage = subprocess.Popen([sys.executable, __file__, 'last']).pid; os.wait()"
     runner = launch_rehearsed(yard, job(yard, f"if sys.argv[1:]: {ENDS}; sys.exit()\n{body}"))
     runner.save(1, hold=True)

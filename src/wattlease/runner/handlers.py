@@ -134,8 +134,19 @@ class HandlerWatch:
         self._missed = [each for each in dropped if self._is_missed(each)]
         if self._worker and self._is_missed(self._worker):
             self._missed.append(self._worker)
-        else:
+        elif not self._is_between_stages():
             self._worker = max(reversed(listening), key=_cpu_ticks, default=None)
+
+    def _is_between_stages(self) -> bool:
+        """Whether the worker has ended, and only the wrapper that started it listens.
+
+        One look does not count: a new process has its parent's handler until it runs its command.
+        """
+        if self._worker is None:
+            return False
+        worker = self._worker.process
+        lasting = {each.process.pid for each in self._listening if each.last_s > each.first_s}
+        return (worker.pid, worker.started) not in self._seen and lasting == {worker.parent}
 
     def _is_missed(self, listener: Listener) -> bool:
         """Whether it has dropped its handler or has ended, and the job may not save without it."""
@@ -148,7 +159,8 @@ class HandlerWatch:
             return False
         succeeded = any(each.first_s > listener.last_s for each in self._listening)
         # While others listen, its end matters only if a next stage with no handler has begun.
-        replaced = any(since_s > listener.last_s for since_s in self._deaf_since_s.values())
+        once_heard_s = (each.first_s for each in self._seen.values() if each not in self._listening)
+        replaced = any(x > listener.last_s for x in (*self._deaf_since_s.values(), *once_heard_s))
         if not alive and (succeeded or (self._listening and not replaced)):
             return False
         there_s = listener.last_s - listener.first_s
