@@ -29,6 +29,7 @@ Rebuilt from what servers, relays, stores and the last leader report:
                            any gap
   `CopyManager.*`, `RollCaller.*`, `InstanceReconciler.*`   which store has which copy, and what
                            runs where. Every proof of a stop is asked for again
+  `LowFrequency`           whether the frequency is back. Until a sensor says so, it is not
   `UndeclaredSwings`       how far each job has fallen from its agent's highest reading
   `Upgrades`, `Maintainer`, `Takeover`, `Armourer`, `TenantTeller`   who has been told what.
                            They are told again

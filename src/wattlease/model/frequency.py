@@ -8,6 +8,10 @@ from wattlease.model.site import Site
 
 BAND = 0.1
 """No grid runs further than this share from its nominal frequency."""
+USUAL_REFRESH_S = 0.02
+"""A sensor's default, for which every reach already allows."""
+REFRESHES_TO_FIRE = 3
+"""One to show a fall, one and a half to confirm a value that stays the same, and two polls."""
 
 
 class Sensor(NamedTuple):
@@ -44,6 +48,14 @@ def frequency_table(site: Site) -> dict[str, Any]:
     """The site file's `[devices.frequency]`, or nothing."""
     table: dict[str, Any] = site.sections.get("devices", {}).get("frequency", {})
     return table
+
+
+def sensors_lag_s(site: Site) -> float:
+    """How much later than a usual sensor the slowest may fire. All the others may have failed."""
+    table = frequency_table(site)
+    sensors = (*table.get("meters", {}).values(), *table.get("contacts", {}).values())
+    slowest_s: float = max((each.get("refresh_s", 0.0) for each in sensors), default=0.0)
+    return REFRESHES_TO_FIRE * max(slowest_s - USUAL_REFRESH_S, 0.0)
 
 
 def sensor_views(site: Site, told: list[SensorView]) -> list[SensorView]:

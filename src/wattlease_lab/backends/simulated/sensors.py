@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 from wattlease.devices.factory import sensors_of
 from wattlease.model.frequency import SensorReading
+from wattlease.model.leases import Digest
 from wattlease.relay.frequency import IDLE_POLL_S, FrequencyReader
 from wattlease_lab.backends.simulated.relays import RelayProcess
 from wattlease_lab.plant.frequency import SENSORS, VOLTS, Frequency, FrequencyMeter
@@ -26,6 +27,13 @@ class SimSensors:
             for sensor in self._sensors:
                 if relay.name in sensor.readers:
                     self._world.after(IDLE_POLL_S, self._poll, relay, sensor.name)
+
+    def describe(self, relay: RelayProcess, digest: Digest) -> None:
+        """Add what this relay reads to its digest, as the daemon does."""
+        if views := self._reader(relay).views():
+            others = (each for each in self._cluster.relays if each.alive and each is not relay)
+            digest.sensors, is_open = views, self._cluster.network.open
+            digest.reaches = [each.name for each in others if is_open(relay.name, each.name)]
 
     def _poll(self, relay: RelayProcess, name: str) -> None:
         pause_s = IDLE_POLL_S
