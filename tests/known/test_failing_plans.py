@@ -25,9 +25,7 @@ BROKEN = {
     "fleet-519852505": {"offer"},
     "fleet-536107810": {"envelope"},
     "fleet-65000546": {"shares"},
-    "large-519850418": {"process"},
     "large-519851903": {"ramp book"},
-    "large-519851993": {"process"},
     "large-519852623": {"envelope"},
     "large-519853178": {"envelope"},
     "mandatory-limits-519850520": {"incomplete"},
@@ -37,7 +35,6 @@ BROKEN = {
     "plain-519852285": {"load"},
     "plain-519852690": {"load"},
     "racks-519851437": {"target"},
-    "slow-rounds-519851232": {"process"},
     "standing-limits-519852079": {"ramp"},
 }
 """The rules that each is known to break. To break any other is a new bug."""

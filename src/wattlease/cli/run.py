@@ -49,12 +49,19 @@ def controller(
 
 
 @app.command()
-def relay(site_file: OwnSiteOption = None, keys_folder: KeysOption = places.KEYS) -> None:
+def relay(
+    site_file: OwnSiteOption = None,
+    keys_folder: KeysOption = places.KEYS,
+    state: Annotated[
+        Path | None,
+        typer.Option(help="Where it keeps what it is armed with.", show_default="the key folder"),
+    ] = None,
+) -> None:
     """Pass leases to agents and their reports to the leader."""
     from wattlease.daemons.relay import run_relay
 
     with explaining_errors():
-        run_relay(*_identify(site_file, keys_folder, "relay"))
+        run_relay(*_identify(site_file, keys_folder, "relay"), state=state or keys_folder)
 
 
 @app.command()

@@ -82,3 +82,32 @@ def test_it_fires_every_rung_if_nobody_knows_better(live, lost, within_s):
         live.cluster.relays[0].kill()
     trigger_at(live, live.cluster.relays[1])
     assert deepest_fall_mw(live, within_s) > SMALL_MW + LARGE_MW
+
+
+def restart_relays_with_no_leader(live):
+    kill_controllers(live)
+    for relay in live.cluster.relays:
+        relay.kill()
+        relay.revive()
+    live.wait(2)
+
+
+def test_relays_that_restart_with_no_leader_still_fire(live):
+    restart_relays_with_no_leader(live)
+    for relay in live.cluster.relays:
+        trigger_at(live, relay)
+    assert deepest_fall_mw(live, 0.8) > SMALL_MW + LARGE_MW
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_and_still_meet_a_booking_that_stands(cancelled):
+    live = LiveSite()
+    event = live.event("e", 2, 5, notice_s=20, drop_mw=0.06)
+    live.wait(1)
+    if cancelled:
+        live.ask(api.CancelEvent("e"))
+    live.wait(1)
+    restart_relays_with_no_leader(live)
+    live.wait(24)
+    assert (live.window_mw(event.due, event.end).max() <= event.target_mw) != cancelled
+    assert bool(live.cluster.samples[-1].paused_servers) != cancelled

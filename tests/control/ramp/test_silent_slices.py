@@ -7,6 +7,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.known.marks import require
+from wattlease.control.ramp.book import SUSTAINED
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
@@ -72,3 +73,19 @@ def test_cancelled_jobs_leave_room_for_the_slices_of_a_silent_server():
     packed = Path(__file__).with_name("cancels_beside_silent_slices.json.xz").read_bytes()
     plan = msgspec.json.decode(lzma.decompress(packed), type=SimPlan)
     assert Run(plan).play().violations == []
+
+
+def site_with_slow_caps_of_which_two_are_stuck():
+    physics = PhysicsSettings(cap_stuck_share=0.4, true_cap_settle_s=3.0, true_meter_lag_s=0.9)
+    jobs = (JobGroup("work", 5, pause="slice"),)
+    live = LiveSite(5, jobs=jobs, physics=physics, layout={"ramp_mw_per_s": 0.014})
+    require(live.leader.ramp.book.standing.ripple_w > 0, "the stuck caps have no claim")
+    return live
+
+
+def test_room_that_is_kept_for_stuck_caps_slows_the_promised_return_and_blocks_no_probe():
+    live = site_with_slow_caps_of_which_two_are_stuck()
+    ramp, snapshot = live.leader.ramp, live.snapshot()
+    assert not live.leader.probes.busy
+    assert not snapshot.allocations.stops.unknown.any()
+    assert ramp.sure_w_per_s(snapshot) <= SUSTAINED * ramp.book.room_w

@@ -232,7 +232,7 @@ class StopProber:
         shown &= snapshot.run & snapshot.running & ~snapshot.turns.uncapped
         able = owed & _at_work(snapshot, shown)
         # While most of the ramp is taken, jobs are still coming up, and a pause would last long.
-        if able.any() and not wait and self._ramp.book.free_w(now) > room_w / 2:
+        if able.any() and not wait and self._ramp.free_for_slices_w(now) > room_w / 2:
             # The largest go first, since offers wait most for them.
             order = np.flatnonzero(able)[np.argsort(-steps_w[able], kind="stable")]
             if spare_w < NEVER:

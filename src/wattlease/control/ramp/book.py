@@ -190,11 +190,17 @@ class RampBook:
         """What the swings and the ripple leave of a second."""
         return float(self._rooms_w[0][USUAL, 0])
 
-    def free_w(self, now: LeaseTime) -> float:
-        """What the booked rises leave of that. Overdue rises have a claim on it."""
+    def free_w(self, now: LeaseTime, waived_w: float = 0.0) -> float:
+        """What the booked rises leave of that. Overdue rises have a claim on it.
+
+        `waived_w` is a part of the ripple's claim that does not concern the one who asks.
+        """
+        all_rooms_w, (swings, ripple_w, _) = self._rooms_w, self.standing
+        if waived_w:
+            all_rooms_w = [x.rooms_w(swings, max(ripple_w - waived_w, 0.0)) for x in self._pages]
         return min(
             float((rooms_w[:, 0] - page.forecast.ahead_w(now).max(axis=1, initial=0)).min())
-            for page, rooms_w in zip(self._pages, self._rooms_w, strict=True)
+            for page, rooms_w in zip(self._pages, all_rooms_w, strict=True)
         )
 
     def best_moment(self, refused_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> LeaseTime:
@@ -218,12 +224,12 @@ class RampBook:
         """Whether every ordered rise has landed, and lies a whole second back."""
         return not self._second.forecast.ahead_w(now).size
 
-    def sure_w_per_s(self, swings: Swings) -> float:
-        """The pace that rises of any course keep up beside these swings. Promises rest on it."""
+    def sure_w_per_s(self, swings: Swings, ripple_w: float = 0.0) -> float:
+        """The pace that rises of any course keep up beside these claims. Promises rest on it."""
         paces = []
         for page in self._pages:
             spans_s = page.span_s + (self._late_s + page.span_s / SLOTS) * ~_IS_USUAL
-            paces.append(float((page.rooms_w(swings, 0.0) / spans_s).min()))
+            paces.append(float((page.rooms_w(swings, ripple_w) / spans_s).min()))
         return SUSTAINED * min(paces)
 
     def most_ordered_w(self, now: LeaseTime) -> float:

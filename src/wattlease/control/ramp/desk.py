@@ -14,7 +14,7 @@ from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import SUSTAINED, RampBook
-from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
 from wattlease.control.ramp.headroom import RoomUnderLimits
 from wattlease.control.ramp.queue import (
     RaiseQueue,
@@ -23,7 +23,7 @@ from wattlease.control.ramp.queue import (
     line_up,
     waits_for_slices_to_end,
 )
-from wattlease.control.ramp.ripple import SiteRipple, Troughs
+from wattlease.control.ramp.ripple import SiteRipple, Troughs, lasting_claim_w
 from wattlease.control.ramp.saves import SHARE, SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
 from wattlease.control.ramp.starts import StartClaims
@@ -71,6 +71,7 @@ class RampDesk:
         self.starts = StartClaims(book, inventory.count)
         self._retried = RetriedCaps(inventory.count, book.since)
         self._troughs = Troughs(1 + self._raise_s)
+        self._answering_w = 0.0
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
@@ -156,21 +157,27 @@ class RampDesk:
         """Those of these servers that may be released now. Their jobs' moves have been dropped."""
         return self._saves.claim_returns(held, snapshot)
 
+    def free_for_slices_w(self, now: LeaseTime) -> float:
+        """What the booked rises leave for a probe."""
+        return self.book.free_w(now, self._answering_w)
+
     def room_for_slices_w(self, least_w: float, now: LeaseTime) -> float:
         """What a probe's slices may add to the ripple. If it is under `least_w`, new saves wait."""
-        room_w = self.book.free_w(now) - self._saves.claimed_w
+        room_w = self.free_for_slices_w(now) - self._saves.claimed_w
         if room_w < least_w and self._saves.claimed_w:
             self.book.note_wait(Cause.PROBE, Priority.ORDINARY, now, for_overdue=True)
         return room_w
 
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        swings = free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
-        return self.book.sure_w_per_s(swings)
+        return self.book.sure_w_per_s(self._free_swings(snapshot), lasting_claim_w(snapshot))
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
-        """The room in a second on which that pace rests."""
-        return self.sure_w_per_s(snapshot) / SUSTAINED
+        """The room in a second that a probe is sure to find, sooner or later."""
+        return self.book.sure_w_per_s(self._free_swings(snapshot)) / SUSTAINED
+
+    def _free_swings(self, snapshot: SiteSnapshot) -> Swings:
+        return free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
 
     def _renew_standing_claims(
         self, snapshot: SiteSnapshot, run: Mask
@@ -180,6 +187,7 @@ class RampDesk:
         self._undeclared.watch(snapshot, self._saves.awaited)
         swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
         ripple = SiteRipple(snapshot, run, self.stray_step_w)
+        self._answering_w = ripple.answering_w
         standing = StandingClaims(
             swings.claim,
             self._troughs.claim_w(ripple, snapshot.now),

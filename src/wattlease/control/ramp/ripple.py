@@ -25,6 +25,7 @@ from wattlease.control.plan.raises import Raises
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime
 
@@ -134,13 +135,14 @@ class SiteRipple:
         is called silent, once its lease could lapse while a raise that is ordered now still lands.
         """
         snapshot, draws = self._snapshot, self._snapshot.draws
-        timing = snapshot.inventory.site.timing
-        landed_at = snapshot.now + timing.raise_s + snapshot.ratings.cap_settle_s
-        lapsing = snapshot.envelope.standing.heard < landed_at - (timing.lease_s - timing.spread_s)
-        unheard = snapshot.silent | (lapsing & draws.capless)
-        at = np.flatnonzero(unheard & snapshot.top_run & draws.sliced)
-        at = at[draws.high_w[at] > snapshot.inventory.safe_cap_w[at]]
+        lapsing = snapshot.envelope.standing.heard < snapshot.now - _trusted_s(snapshot)
+        at = _self_slicing(snapshot, snapshot.silent | (lapsing & draws.capless))
         return at[np.lexsort((draws.rest_w[at] - draws.high_w[at], ~draws.capless[at]))]
+
+    @property
+    def answering_w(self) -> float:
+        """The part of the claim that is for servers which still answer. Only raises need it."""
+        return _pulses_w(self._snapshot, self._suspects[~self._snapshot.silent[self._suspects]])
 
     @cached_property
     def _stuck_w(self) -> float:
@@ -148,7 +150,7 @@ class SiteRipple:
         at, draws = self._suspects, self._snapshot.draws
         expected = len(at) * self._snapshot.ratings.cap_stuck_share
         at = at[: draws.capless[at].sum() + ceil(expected + STUCK_SIGMAS * sqrt(expected))]
-        return float((draws.high_w[at] - draws.rest_w[at]).sum())
+        return _pulses_w(self._snapshot, at)
 
     @property
     def _suspects_w(self) -> Floats:
@@ -196,6 +198,35 @@ class Troughs:
         self._troughs_w, peaks_w = ripple.extremes_w
         lowest_w = np.min([self._troughs_w, *(each_w for _, each_w in self._ended)], axis=0)
         return float((peaks_w - lowest_w).max())
+
+
+def lasting_claim_w(snapshot: SiteSnapshot) -> float:
+    """What the ripple claims even with no job paused, and every server answering.
+
+    Where caps are slow, a server with a stuck cap is a suspect between any two of its reports.
+    """
+    if _trusted_s(snapshot) >= snapshot.inventory.site.timing.renew_s:
+        return 0.0
+    draws = snapshot.draws
+    stuck = (snapshot.flags & STUCK != 0) & draws.sliced
+    return _pulses_w(snapshot, np.flatnonzero(stuck))
+
+
+def _trusted_s(snapshot: SiteSnapshot) -> float:
+    """A lease outlasts any raise that is ordered within this long of its server's last report."""
+    timing = snapshot.inventory.site.timing
+    return timing.lease_s - timing.spread_s - timing.raise_s - snapshot.ratings.cap_settle_s
+
+
+def _self_slicing(snapshot: SiteSnapshot, servers: Mask) -> Ints:
+    """Those of these that would slice their jobs, with no lease and a stuck cap."""
+    draws = snapshot.draws
+    at = np.flatnonzero(servers & snapshot.top_run & draws.sliced)
+    return at[draws.high_w[at] > snapshot.inventory.safe_cap_w[at]]
+
+
+def _pulses_w(snapshot: SiteSnapshot, at: Ints) -> float:
+    return float((snapshot.draws.high_w[at] - snapshot.draws.rest_w[at]).sum())
 
 
 def _best_w(rises_w: Floats) -> float:
