@@ -2,9 +2,11 @@ from itertools import groupby
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from tests.agent.fakes import Bench, Machine
+from tests.agent.fakes import KIND, Bench, Machine
 from wattlease.model import leases
+from wattlease.model.site import SLICE_OVERSHOOT
 from wattlease.model.slices import PERIOD_S, Pattern
 from wattlease.model.timing import Ratings
 
@@ -178,3 +180,17 @@ def test_the_agent_and_the_guard_both_slice_a_leaseless_server_that_cannot_cap()
     assert by_agent.machine.paused_at == pytest.approx(by_guard.machine.paused_at, abs=0.5)
     assert by_agent.machine.rank.paused
     assert by_guard.machine.rank.paused
+
+
+@pytest.mark.parametrize(
+    ("safe_cap_w", "run", "cap_w"),
+    [(600, True, 600), (600, False, 600 / (1 + SLICE_OVERSHOOT)), (None, False, KIND.min_cap_w)],
+)
+def test_with_no_lease_its_cap_leaves_room_for_slices_under_the_safe_cap(safe_cap_w, run, cap_w):
+    machine = SlicedMachine(Pattern(0.25, 0.0))
+    bench = Bench(machine, kind=replace(KIND, safe_cap_w=safe_cap_w))
+    machine.clock = lambda: bench.now
+    bench.grant(1000, rise=True)
+    hold(bench, 3, cap_w=1000, run=run)
+    bench.wait(5)
+    assert machine.cap_w == cap_w

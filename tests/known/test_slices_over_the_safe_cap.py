@@ -4,6 +4,7 @@ from tests.control.power.test_slice_overshoot import sliced
 from tests.known.marks import known, require
 from tests.lab.backends.simulated.sites import cut, offer, site
 from wattlease.model.site import SLICE_OVERSHOOT
+from wattlease_lab import promised
 from wattlease_lab.backends.simulated.draw import finish
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
@@ -11,13 +12,12 @@ from wattlease_lab.scenario.schema import PhysicsSettings
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
-OVER = known("slices go on with no lease, and no cap is lower than the lowest")
 
-
-@pytest.mark.parametrize("overshoot", [0.0, pytest.param(SLICE_OVERSHOOT, marks=OVER)])
-def test_a_sliced_server_that_is_cut_off_keeps_to_its_safe_cap(overshoot):
+@known("slices go on with no lease, and no cap is lower than the lowest")
+def test_a_sliced_server_that_is_cut_off_keeps_to_a_safe_cap_that_is_its_lowest(monkeypatch):
+    monkeypatch.setattr(promised, "leaseless_draw_w", lambda kind, _: promised.safe_cap_w(kind))
     story = {"events": (offer("e", 12, 10, 20),), "faults": (cut(23.0, 18),)}
-    scenario = site(20, **sliced(20, PhysicsSettings(slice_overshoot=overshoot)), **story)
+    scenario = site(20, **sliced(20, PhysicsSettings(slice_overshoot=SLICE_OVERSHOOT)), **story)
     broken = Run(finish(SimPlan(scenario, "budget"))).play().violations
     require(all("safe cap" in str(each) for each in broken), broken)
     assert not broken

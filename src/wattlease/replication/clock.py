@@ -51,3 +51,9 @@ class CalendarClock:
 
     def lease_time(self, at: datetime) -> LeaseTime:
         return at.timestamp() - self._offset_s
+
+    def when_it_read(self, at: datetime) -> LeaseTime:
+        """The same for a moment in the past, from which no later step ahead counts as time."""
+        at_s = at.timestamp()
+        before = (offset_s for leapt_at, offset_s in self.leaps if at_s <= leapt_at + offset_s)
+        return at_s - min(next(before, self._offset_s), self._offset_s)
