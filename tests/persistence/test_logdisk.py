@@ -214,3 +214,38 @@ def test_a_flipped_bit_in_the_trigger_is_damage(tmp_path: Path, word: bytes) -> 
     path.write_bytes(data)
     with pytest.raises(DamagedError):
         read(path)
+
+
+def crashed(folder: Path) -> Stored:
+    """Leaves what a killed controller does: a log whose last writes are only in its journal."""
+    create(live := folder.with_name("live"), FIRST)
+    with closing(LogDisk(live)) as disk:
+        for start in range(2, 7):
+            disk.write([appended(start, 1)])
+        subprocess.run(["cp", "-a", live, folder], check=True)
+    return reload(live)
+
+
+@pytest.mark.parametrize("damage", ["header", "middle", "last write", "cut short", "emptied"])
+def test_a_damaged_journal_does_not_pass_for_an_older_log(tmp_path: Path, damage: str) -> None:
+    crashed(folder := tmp_path / "crashed")
+    data = bytearray((journal := folder / f"{FILE_NAME}-wal").read_bytes())
+    if at := {"header": 20, "middle": len(data) // 2, "last write": -100}.get(damage):
+        data[at] ^= 1
+    else:
+        del data[len(data) // 2 if damage == "cut short" else 0 :]
+    journal.write_bytes(data)
+    with closing(LogDisk(folder)) as disk:
+        assert (disk.load(), disk.set_aside) == (Stored(), folder / "damaged-1.sqlite")
+
+
+@pytest.mark.parametrize("note", ["whole", "torn", "another log's"])
+def test_a_sound_journal_loads_whatever_became_of_the_note(tmp_path: Path, note: str) -> None:
+    stored = crashed(folder := tmp_path / "crashed")
+    path = folder / f"{FILE_NAME}-synced"
+    if note == "torn":
+        path.write_bytes(path.read_bytes()[:8] + b"\xff" * 12)
+    elif note == "another log's":
+        create(folder := tmp_path / "younger", stored := FIRST)
+        path.rename(folder / path.name)
+    assert reload(folder) == stored

@@ -1,5 +1,6 @@
 """Backups of the log, and starting a cluster again from one log."""
 
+import logging
 from collections.abc import Collection
 from datetime import UTC, datetime
 from pathlib import Path
@@ -16,7 +17,10 @@ from wattlease.model.formats import ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine
 from wattlease.persistence import genesis, logdisk
+from wattlease.replication.failures import LOCAL_ERRORS, cause_of
 from wattlease.system.files import write_private
+
+logger = logging.getLogger(__name__)
 
 MAGIC = "wattlease backup"
 FORMAT = 1
@@ -72,12 +76,23 @@ def load(path: Path) -> Backup:
 
 
 def replay(stored: raft.Stored, release: ProductRelease = THIS) -> State:
-    """Apply every entry. Any of them may have been committed without this member's knowing."""
-    ledger = state.Ledger(state.decode(stored.snapshot.data, release))
-    for entry in stored.entries:
-        if entry.data:
-            ledger.apply(entry.data, release)
-    return ledger.state
+    """Apply every entry. Any of them may have been committed without this member's knowing.
+
+    One that the ledger fails on is left out, as the controllers have left it out.
+    """
+    entries = [entry for entry in stored.entries if entry.data]
+    while True:
+        ledger = state.Ledger(state.decode(stored.snapshot.data, release))
+        try:
+            for entry in entries:
+                ledger.apply(entry.data, release)
+        except LOCAL_ERRORS:
+            raise
+        except Exception as error:
+            logger.warning("entry %d is left out: it fails with %s", entry.index, cause_of(error))
+            entries.remove(entry)
+        else:
+            return ledger.state
 
 
 def refound(

@@ -14,6 +14,7 @@ from collections.abc import Sequence
 from contextlib import closing
 from itertools import count
 from pathlib import Path
+from secrets import randbits
 from tempfile import TemporaryDirectory
 from typing import TypeVar
 from zlib import crc32
@@ -21,6 +22,7 @@ from zlib import crc32
 import msgspec
 from msgspec import msgpack
 
+from wattlease.persistence import high_water
 from wattlease.raft import Stored, Write
 from wattlease.system.files import make_private_folder
 
@@ -68,6 +70,8 @@ class LogDisk:
         self._folder = _lock(self.path.parent)
         self._mutex = threading.Lock()
         self._connection: sqlite3.Connection | None = None
+        self._high_water: high_water.HighWater
+        """Open whenever the connection is."""
         self._stored = Stored()
         self._rows = 0
         self.set_aside: Path | None = None
@@ -139,6 +143,11 @@ class LogDisk:
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute(f"PRAGMA journal_size_limit = {_WAL_LIMIT_BYTES}")
+        if not _identity_of(connection):
+            # In the main file, so that no damage to the journal can take it away.
+            connection.execute(f"PRAGMA application_id = {randbits(30) + 1}")
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        self._high_water = high_water.HighWater(self.path, _identity_of(connection))
         os.fsync(self._folder)
         # Counting no rows makes the next batch a whole one.
         self._connection, self._stored, self._rows = connection, stored.copy(), 0
@@ -156,7 +165,8 @@ class LogDisk:
             self._rows = 0
         batch = _Batch(self._rows, list(writes) if self._rows else [_whole(stored)])
         row = self._rows == 0, *seal(batch)
-        connection.execute("INSERT INTO batches VALUES (NULL, ?, ?, ?)", row)
+        added = connection.execute("INSERT INTO batches VALUES (NULL, ?, ?, ?)", row)
+        self._high_water.note(added.lastrowid or 0)
         self._rows += 1
 
     def _fold_journal(self) -> None:
@@ -168,6 +178,7 @@ class LogDisk:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+            self._high_water.close(folded=not Path(f"{self.path}-wal").exists())
 
     def _spare_name(self, reason: str) -> Path:
         names = (self.path.with_name(f"{reason}-{number}.sqlite") for number in count(1))
@@ -185,7 +196,7 @@ class LogDisk:
         self._disconnect()
         self.set_aside = self._spare_name(reason)
         # The main file goes last, so that a crash cannot leave its journal to a new one.
-        for suffix in ("-wal", "-shm", "-journal", ""):
+        for suffix in ("-wal", "-shm", "-journal", "-synced", ""):
             part = Path(f"{self.path}{suffix}")
             if part.exists():
                 part.rename(f"{self.set_aside}{suffix}")
@@ -209,10 +220,11 @@ def read(path: Path) -> Stored:
     # SQLite could make no journal on a read-only disk. A log that has none is not being written.
     still = not (os.access(path.parent, os.W_OK) or Path(f"{path}-wal").exists())
     address = f"{path.absolute().as_uri()}?immutable={int(still)}"
+    synced = high_water.read(path)  # First, or a write in between would look like a lost one.
     connection = sqlite3.connect(address, isolation_level=None, uri=True)
     try:
         connection.execute("BEGIN")
-        return _read(connection, path)
+        return _read(connection, path, synced)
     except sqlite3.DatabaseError as error:
         # A full disk or a missing permission is no reason to throw a log away.
         if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _DAMAGE_CODES:
@@ -224,7 +236,7 @@ def read(path: Path) -> Stored:
         connection.close()
 
 
-def _read(connection: sqlite3.Connection, path: Path) -> Stored:
+def _read(connection: sqlite3.Connection, path: Path, synced: dict[int, int]) -> Stored:
     version = _format_of(connection)
     if version > FORMAT:
         raise LogDiskError(f"{path} has format {version}; this wattlease reads up to {FORMAT}")
@@ -236,6 +248,9 @@ def _read(connection: sqlite3.Connection, path: Path) -> Stored:
         model.executescript(_SCHEMA)
         if connection.execute(_LAYOUT).fetchall() != model.execute(_LAYOUT).fetchall():
             raise ValueError("its schema is not a log's")
+    (last,) = connection.execute("SELECT ifnull(max(number), 0) FROM batches").fetchone()
+    if last < synced.get(_identity_of(connection), 0):
+        raise ValueError("its journal has lost writes that were synced")
     stored = Stored()
     rows = connection.execute("SELECT body, checksum FROM batches ORDER BY number").fetchall()
     for place, row in enumerate(rows):
@@ -265,6 +280,10 @@ def unseal(sealed: tuple[object, ...], kind: type[Record]) -> Record:
 
 def _format_of(connection: sqlite3.Connection) -> int:
     return int(connection.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _identity_of(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("PRAGMA application_id").fetchone()[0])
 
 
 def _lock(folder: Path) -> int:

@@ -3,9 +3,14 @@
 from traceback import extract_tb
 from typing import Literal
 
+import msgspec
+
+from wattlease.model.formats import FormatError
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 
 LEADER_FAILED = "leader failed"
+LOCAL_ERRORS = FormatError, msgspec.DecodeError, MemoryError, OSError
+"""Others may well apply an entry that fails so. To go on would part this ledger from theirs."""
 SOUND_S = 10.0
 """A leader that has worked for this long is past whatever made the last one fail."""
 PROVED_S = 5.0

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from traceback import format_exc
-from typing import Generic, NamedTuple
+from typing import Any, Generic, NamedTuple, cast
 
 from wattlease import raft
 from wattlease.model.calls import Call
@@ -16,6 +16,8 @@ from wattlease.replication.host import LogHost
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
 ENTRY_BYTES = raft.RaftLimits().entry_bytes
+BARRED_S = 300.0
+"""Far longer than a failure is held against a leader, so that such entries never make it resign."""
 REQUEST_CRASHED = "request crashed"
 
 
@@ -23,6 +25,18 @@ class _Proposal(NamedTuple):
     applied: Callable[[], None]
     client_bytes: int
     """0 for the leader's own decisions."""
+
+
+class _Barred(NamedTuple):
+    """An entry that the ledger has failed on."""
+
+    change: object
+    call: Call | None
+    until: LeaseTime
+
+    def bars(self, change: object, call: Call | None, now: LeaseTime) -> bool:
+        same_call = bool(call and self.call and call.key == self.call.key)
+        return now < self.until and (same_call or change == self.change)
 
 
 class Proposals(Generic[Change]):
@@ -42,6 +56,7 @@ class Proposals(Generic[Change]):
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0
         self._gated: set[int] = set()
+        self._barred: list[_Barred] = []
 
     @property
     def gated(self) -> bool:
@@ -72,6 +87,8 @@ class Proposals(Generic[Change]):
         now: LeaseTime,
         call: Call | None = None,
     ) -> bool:
+        if any(barred.bars(change, call, now) for barred in self._barred):
+            return False
         record = self._rules.record(self._format, self._clock.calendar(now), actor, change, call)
         try:
             data = self._release.encode(record)
@@ -91,6 +108,12 @@ class Proposals(Generic[Change]):
         if isinstance(change, self._rules.gated):
             self._gated.add(index)
         return True
+
+    def bar(self, failed: bytes, now: LeaseTime) -> None:
+        """Whoever wanted this entry will ask again, and each try would cost another term."""
+        record: Any = self._release.decode(failed, cast(type, self._rules.record))
+        self._barred = [barred for barred in self._barred if now < barred.until]
+        self._barred.append(_Barred(record.change, record.call, now + BARRED_S))
 
     def _hold_back(self, change: Change | CommonChange) -> None:
         if type(change) not in self._held_back:

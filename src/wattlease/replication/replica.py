@@ -11,12 +11,10 @@ from random import Random
 from traceback import format_exc
 from typing import Generic, ParamSpec, Protocol, TypeVar
 
-import msgspec
-
 from wattlease import raft
 from wattlease.model.api import Caller, Problem, Reply, Request, Role
 from wattlease.model.calls import Call
-from wattlease.model.formats import FormatError, TooNewError
+from wattlease.model.formats import TooNewError
 from wattlease.model.release import THIS
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime, Timing
 from wattlease.model.views import SelfCheck
@@ -26,7 +24,7 @@ from wattlease.replication.backlog import GIVE_WAY_S, Line
 from wattlease.replication.calls import Calls
 from wattlease.replication.clock import CLOCK_SAMPLE_S, CalendarClock
 from wattlease.replication.entries import Change, CommonChange, CommonState, EntryRules, Noted
-from wattlease.replication.failures import LEADER_FAILED, LeaderFailures, Remedy
+from wattlease.replication.failures import LEADER_FAILED, LOCAL_ERRORS, LeaderFailures, Remedy
 from wattlease.replication.handler import CommonHandler, Tenure
 from wattlease.replication.host import Health, LogHost
 from wattlease.replication.pieces import LongWork
@@ -125,6 +123,8 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._stagger = 1 + sum(peer.name < name for peer in peers) / (2 * len(peers))
         self._announced = "", 0
         self._applied_index = 0
+        self._left_out: set[tuple[int, int]] = set()
+        """The term and index of each entry that the state machine has failed on."""
         self._advanced_at = self._woke_at = now
 
     # The state machine.
@@ -455,16 +455,27 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
             return
         try:
             change = self._apply_entry(entry.data, now)
-        except (FormatError, msgspec.DecodeError):
-            raise  # Others can read it, so to go on would part this ledger from theirs.
+        except LOCAL_ERRORS:
+            raise
         except Exception as error:
-            # It fails at the same point on every controller, so their ledgers still agree.
+            # It fails on every controller, so their ledgers agree without it.
             self._changing = False
             self._fail(error)
+            self._leave_out(entry, now)
             return
         self._contain(self._proposals.applied, entry.index)
         self._changing &= not isinstance(change, self.rules.exclusive)
         self._failures.ledger_changed(now)
+
+    def _leave_out(self, failed: raft.Entry, now: LeaseTime) -> None:
+        """Undo the part of an entry that was applied, by building the state again without it."""
+        self._left_out.add((failed.term, failed.index))
+        self._proposals.bar(failed.data, now)
+        snapshot, entries = self.node.replay(failed.index)
+        self._restore(snapshot)
+        for entry in entries:
+            if entry.data and (entry.term, entry.index) not in self._left_out:
+                self._apply_entry(entry.data, now)
 
     def _follow_role(self, now: LeaseTime) -> bool:
         """Take office if elected. True if that may have caused more effects."""

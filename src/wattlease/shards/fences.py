@@ -1,9 +1,12 @@
 """A store's fences and papers, in SQLite. The damaged are dropped, to be sent again."""
 
+import os
+import shutil
 import sqlite3
 import zlib
 from collections.abc import Mapping
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from wattlease.model.copies import Fence
 from wattlease.system.logs import Log
@@ -23,12 +26,23 @@ class FenceFile:
 
     def __init__(self, folder: Path, log: Log) -> None:
         self._log = log
+        if not os.statvfs(folder).f_flag & os.ST_RDONLY:
+            self._open_or_reset(folder)
+            return
+        # SQLite must write to read its journal, so it gets a copy. Nothing may be saved to that.
+        with TemporaryDirectory() as copy:
+            for part in folder.glob("fences.db*"):
+                shutil.copy(part, copy)
+            self._open_or_reset(Path(copy))
+            self._database.execute("PRAGMA query_only = ON")
+
+    def _open_or_reset(self, folder: Path) -> None:
         try:
             self._open(folder / "fences.db")
         except (sqlite3.Error, UnicodeError, MemoryError) as error:
             if getattr(error, "sqlite_errorname", "").startswith(_NOT_DAMAGE):
                 raise
-            log("fences_damaged", error=str(error))
+            self._log("fences_damaged", error=str(error))
             for part in folder.glob("fences.db*"):
                 part.unlink()
             self._open(folder / "fences.db")
