@@ -187,7 +187,7 @@ def test_the_agent_and_the_guard_both_slice_a_leaseless_server_that_cannot_cap()
     [(600, True, 600), (600, False, 600 / (1 + SLICE_OVERSHOOT)), (None, False, KIND.min_cap_w)],
 )
 def test_with_no_lease_its_cap_leaves_room_for_slices_under_the_safe_cap(safe_cap_w, run, cap_w):
-    machine = SlicedMachine(Pattern(0.25, 0.0))
+    machine = SlicedMachine(Pattern(PERIOD_S, PERIOD_S / 4, 0.0))
     bench = Bench(machine, kind=replace(KIND, safe_cap_w=safe_cap_w))
     machine.clock = lambda: bench.now
     bench.grant(1000, rise=True)
