@@ -81,6 +81,8 @@ class PlanInput:
     largest_rise_w: float
     """The largest step that the ramp has room for."""
     carried: Carried
+    load_is_sold: bool = False
+    """A reserve may fire soon, and is short of whatever a limit takes beyond its need."""
 
 
 @dataclass(frozen=True)
@@ -114,7 +116,7 @@ def plan(given: PlanInput) -> RoundPlan:
 
 def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     view = with_slow_caps_working(with_uncapped_at_peak(given.view), given.limits)
-    given, parking, shed = replace(given, view=view), given.parking, Shed(view)
+    given, parking, shed = replace(given, view=view), given.parking, Shed(view, given.load_is_sold)
     shed.smooth()
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))

@@ -39,8 +39,10 @@ def _is_taken_in_part(snapshot: SiteSnapshot, plan: Plan, row: int, spare_w: flo
 class Shed:
     """Lowerings under consideration. `cap_w` and `run` start as the orders already given."""
 
-    def __init__(self, snapshot: SiteSnapshot) -> None:
+    def __init__(self, snapshot: SiteSnapshot, load_is_sold: bool = False) -> None:
+        """With `load_is_sold`, a reserve counts on the load that the limits do not need."""
         self._snapshot = snapshot
+        self._sparing = load_is_sold or ramp_limit.has_minute_limit(snapshot.inventory.site)
         self.cap_w = snapshot.cap_w.copy()
         self.run = snapshot.run.copy()
 
@@ -139,7 +141,7 @@ class Shed:
         ):
             if self._lower_cheapest(levels, servers, lowest_w, lower):
                 return
-        if ramp_limit.has_minute_limit(snapshot.inventory.site):
+        if self._sparing:
             self._lower_on_trust(levels, inside, pausable)
         else:
             self._pause(pausable)
