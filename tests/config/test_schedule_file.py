@@ -79,3 +79,25 @@ def test_what_could_be_misread_is_named(text, says):
 def test_no_zone_is_guessed():
     with pytest.raises(ValueError, match="has no time zone"):
         read(CLEAN.replace("Z", ""), zone=None)
+
+
+@pytest.mark.parametrize(
+    "heading", ["Timezone", "TZ", "UTC offset", "UTCOffset", "ENDDATE", "rack", "Shed (kW)"]
+)
+def test_a_column_that_could_change_a_rows_meaning_is_not_ignored(heading):
+    with pytest.raises(ValueError, match="is not understood"):
+        read(f"start,end,limit_mw,{heading}\n{SPAN},32.5,x\n")
+    assert read(f"start,end,limit_mw,Updated by\n{SPAN},32.5,x\n") == MEANT[:1]
+
+
+@pytest.mark.parametrize(
+    ("row", "says"),
+    [
+        (f"{SPAN},6,000,", "quote a number"),
+        ("2030-07-21 5:00 PM,5:30,6,", "AM or PM"),
+        ("2030-07-21 12:30,1:00,6,", "give its date"),
+    ],
+)
+def test_a_row_that_would_book_far_more_than_was_meant_is_refused(row, says):
+    with pytest.raises(ValueError, match=says):
+        read(f"start,end,limit_kw,note\n{row}\n")

@@ -135,3 +135,32 @@ FAULTS = {
 def test_a_file_that_cannot_be_read_rightly_is_refused_with_the_cause(read, cause):
     with pytest.raises(ValueError, match=cause):
         read(FAULTS[cause])
+
+
+TIMES = f"{START_S}|{START_S + 9}"
+
+
+@pytest.mark.parametrize("servers", ["2", "n[1-2]"])
+def test_steps_are_no_jobs_whatever_the_servers_column_is_called(read, servers):
+    ids = "12", "12.batch", "12.0", "13.0"  # A spreadsheet has made the last of job 13.
+    history = read("JobID|Start|End|servers\n" + "".join(f"{x}|{TIMES}|{servers}\n" for x in ids))
+    assert len(history.start_s) == 2
+
+
+def test_a_job_that_two_joined_exports_list_counts_once_and_ends(read):
+    running, ended = f"1|{START_S}|Unknown|n1|\n", f"1|{TIMES}|n1|\n"
+    for text in (running + ended, ended + running):
+        assert rows(read(HEADER + text)) == rows(read(HEADER + ended))
+
+
+@pytest.mark.parametrize(
+    ("text", "says"),
+    [
+        (f"{HEADER}31000000_12+|{TIMES}|n1|", "a job or one of its steps"),
+        ("Start,Start time,End,servers\n2027-01-08,10:00,2027-01-09 10:00,2", "time of day"),
+        (f"Start|End|NodeList|QOS\n{TIMES}|n1|Hasty", "a rule for 'hasty'"),
+    ],
+)
+def test_a_history_that_would_overstate_the_firm_power_is_refused(read, text, says):
+    with pytest.raises(ValueError, match=says):
+        read(text, site=f'{SITE}\n[slurm.qos.hasty]\npause = "never"\n')

@@ -69,6 +69,7 @@ class MeterTerms(Struct, frozen=True):
     extra_hour: Literal["in-order", "last"] | None = None
     accept_zeros: bool = False
     accept_exports: bool = False
+    date_column: str | None = None
 
 
 class Contract(Struct, frozen=True):

@@ -31,10 +31,14 @@ _COLUMN_HEADED = {
     **dict.fromkeys(("drop", "reduction"), "drop"),
     "baseline": "baseline",
 }
-_TELLING_WORDS = frozenset(
-    (*_COLUMN_HEADED, "ends", "ending", "duration", "length", "minutes", "hours", "time", "zone")
-) | {"unit", "units", "hall", "halls"}
+_TELLING_WORDS = (
+    *(*_COLUMN_HEADED, "ends", "ending", "duration", "length", "minutes", "hours", "time"),
+    *("zone", "tz", "offset", "unit", "units", "shed"),
+    *("hall", "halls", "rack", "racks", "program", "programme"),
+)
 """A column with one of these in its heading may change what a row means, so it is not ignored."""
+_TELLING = re.compile(f"(?:{'|'.join(_TELLING_WORDS)}){{1,3}}", re.IGNORECASE)
+"""They may be run together, as in `ENDDATE`."""
 _SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
 _NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
 
@@ -112,7 +116,7 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
                 x.column in _AMOUNTS and _NUMBER.fullmatch(cell) for x, cell in given.items()
             )
             if any(cells) and cells != header and not is_title:
-                if any(cells[headed:]):
+                if any(cells[headed:]) or (delimiter == "," and _is_split(cells, headings)):
                     raise ValueError("a cell has no heading: quote a number that holds a comma")
                 rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, marks)))
                 if has_ends and rows[-1].asks and rows[-1].end is None:
@@ -122,6 +126,13 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
     except ValueError as error:
         raise SiteFileError(path, line, str(error)) from error
     return rows
+
+
+def _is_split(cells: list[str], headings: list[_Heading | None]) -> bool:
+    """Whether an amount such as `6,000` has spilt into the next column, and made the row long."""
+    pairs = zip(headings, pairwise(cells), strict=False)
+    amounts = (pair for heading, pair in pairs if heading and heading.column in _AMOUNTS)
+    return len(cells) > len(headings) and any(x.isdigit() and y.isdigit() for x, y in amounts)
 
 
 def _headings(cells: list[str]) -> list[_Heading | None]:
@@ -136,11 +147,11 @@ def _check_header(header: list[str]) -> None:
     if twice := [column for column in columns if columns.count(column) > 1]:
         raise ValueError(f"more than one column gives the {twice[0]}: keep one")
     for cell, heading in zip(header, headings, strict=True):
-        words = {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", cell)}
-        if heading is None and words & _TELLING_WORDS:
+        words = re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", cell)
+        if heading is None and any(map(_TELLING.fullmatch, words)):
             raise ValueError(
                 f"the column {cell[:40]!r} is not understood: put what it says into start, end, "
-                "limit_mw or drop_mw, or give the whole schedule a hall, and remove it"
+                "limit_mw or drop_mw, or give it for the whole schedule, and remove it"
             )
 
 
@@ -155,7 +166,13 @@ def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, d
         return start.astimezone(UTC), None
     if has_zone(cells["start"]) and not has_zone(cells["end"]):
         raise ValueError("the start has a time zone or an offset, so give the end one too")
+    if _has_half(cells["start"]) and re.fullmatch(r"([1-9]|1[0-2]):[\d:]+", cells["end"]):
+        raise ValueError("the start has AM or PM, so give the end one too")
     return start.astimezone(UTC), _end(cells["end"], zone, start).astimezone(UTC)
+
+
+def _has_half(text: str) -> bool:
+    return re.search(r"(?i)\d ?[AP]M", text) is not None
 
 
 def _end(text: str, zone: tzinfo | None, start: datetime) -> datetime:
@@ -164,7 +181,8 @@ def _end(text: str, zone: tzinfo | None, start: datetime) -> datetime:
     if has_day(text) or end.timestamp() > start.timestamp():
         return end
     end = read_moment(text, zone, start.date() + timedelta(days=1))
-    if end.time() != time() and end - start > LONGEST_NIGHT:
+    past_noon = start.hour <= 12 and not _has_half(text)  # As in 12:30 to 1:00.
+    if end.time() != time() and (past_noon or end - start > LONGEST_NIGHT):
         raise ValueError(f"the end, {text}, is not after the start: give its date if it is meant")
     return end
 

@@ -1,5 +1,6 @@
 """A site's past jobs: when each ran, where, and on what terms."""
 
+import re
 import zlib
 from array import array
 from collections import Counter
@@ -30,7 +31,7 @@ from wattlease.model.names import check_label, composed
 from wattlease.model.site import Site
 from wattlease.model.teams import DEFAULT_TEAM
 from wattlease.sizing.job_file import FREE_TEXT, HEADINGS, JobSheet, open_sheet
-from wattlease.sizing.job_times import elapsed_s, moment_s
+from wattlease.sizing.job_times import NO_TIME, elapsed_s, moment_s
 
 NO_NODES = "None assigned"
 NOT_COUNTED = ": steps, with ids such as 12.0, and rows with no start do not count"
@@ -48,6 +49,7 @@ class PastTerms(NamedTuple):
 
 
 class _PastJob(NamedTuple):
+    id: str
     submit_s: float
     start_s: float
     end_s: float
@@ -99,12 +101,19 @@ def read_history(path: Path, file: BinaryIO, site: Site, zone: tzinfo) -> JobHis
 
 
 def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
-    numbers, servers, terms = array("d"), [], []
+    """Exports that were joined list a job twice, and the earlier may not know its end."""
+    numbers, ends_s, servers, terms = array("d"), array("d"), [], []
+    rows: dict[tuple[str, float, str | int], int] = {}
     for job in jobs:
-        numbers.extend((job.submit_s, job.start_s, job.end_s, job.cpus))
+        row = rows.setdefault((job.id, job.start_s, job.servers), len(ends_s))
+        if job.id and row < len(ends_s):
+            ends_s[row] = max({ends_s[row], job.end_s} - {inf}, default=inf)
+            continue
+        numbers.extend((job.submit_s, job.start_s, job.cpus))
+        ends_s.append(job.end_s)
         servers.append(job.servers)
         terms.append(job.terms)
-    submit_s, start_s, end_s, cpus = np.array(numbers).reshape(-1, 4).T
+    (submit_s, start_s, cpus), end_s = np.array(numbers).reshape(-1, 3).T, np.array(ends_s)
     order = np.argsort(start_s, kind="stable")
     places, its_terms = (np.fromiter(x, object, len(x))[order] for x in (servers, terms))
     span_s = float(end_s.min(initial=inf)), float(submit_s.max(initial=-inf))
@@ -116,13 +125,17 @@ def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
 class _RowReader:
     def __init__(self, sheet: JobSheet, site: Site, zone: tzinfo) -> None:
         self._sheet, self._site, self._zone = sheet, site, zone
-        self._rules = JobRules(site, slurm_settings(site))
+        self._settings = slurm_settings(site)
+        self._rules = JobRules(site, self._settings)
         self._width = len(sheet.headings)
         self._used = itemgetter(*(sheet.columns.get(name, -1) for name in HEADINGS))
         """A column that the file lacks is read from an empty cell, which is put after each row."""
         self._servers = lru_cache(REMEMBERED)(self._read_servers)
         self._terms = lru_cache(REMEMBERED)(self._read_terms)
         self._counts_servers: bool | None = None
+        self._last_job = ""
+        self._have_clocks: dict[str, bool] = {}
+        """For the starts and the ends: whether any has more than a date."""
         self.unknown_servers: set[str] = set()
 
     def jobs(self, path: Path) -> Iterator[_PastJob]:
@@ -135,6 +148,9 @@ class _RowReader:
                 raise SiteFileError(path, line, f"{error}{advice}") from error
             if job:
                 yield job
+        for column in (column for column, timed in self._have_clocks.items() if not timed):
+            cause = f"no job's {column} has a time of day: put the date and the time in one cell"
+            raise SiteFileError(path, None, cause)
 
     def _ragged(self, cells: list[str]) -> _PastJob | None:
         """Cells beyond the header's are parts of free text, if only one job can be read so."""
@@ -163,15 +179,28 @@ class _RowReader:
         id, submit, start, end, elapsed, names, servers, cpus, *terms = map(
             str.strip, self._used(cells)
         )
-        is_step = "." in id and names and id[0].isdigit()
+        is_step = self._is_step(id, bool(names))
         # In an hour that comes twice, a job counts only for the time that it ran in either case.
         if is_step or (start_s := moment_s(start, self._zone, later=True)) is None:
             return None
         end_s = self._end_s(start, start_s, end, elapsed)
         if end_s <= start_s or not (place := self._servers(names, servers)):
             return None
+        if id.endswith("+"):
+            raise ValueError(f"{id!r} could be a job or one of its steps")
+        for column, text in (("start", start), ("end", end)):
+            if not self._have_clocks.get(column) and text.lower() not in NO_TIME:
+                self._have_clocks[column] = not re.fullmatch(r"\d{4}-\d\d-\d\d", text)
         submit_s = moment_s(submit, self._zone) or start_s
-        return _PastJob(submit_s, start_s, end_s, place, _cpus(cpus), self._terms(*terms))
+        return _PastJob(id, submit_s, start_s, end_s, place, _cpus(cpus), self._terms(*terms))
+
+    def _is_step(self, id: str, by_sacct: bool) -> bool:
+        """A spreadsheet may write job 12 as `12.0`, but not below a row for job 12."""
+        job, _, step = id.partition(".")
+        if not (step and id[0].isdigit()):
+            self._last_job = id
+            return False
+        return by_sacct or job == self._last_job
 
     def _end_s(self, start: str, start_s: float, end: str, elapsed: str) -> float:
         if (end_s := moment_s(end, self._zone)) is None:
@@ -210,6 +239,9 @@ class _RowReader:
         if not self._sheet.delimiter:
             for cell in filter(lambda x: x.endswith("+"), (team, partition, qos, comment)):
                 raise ValueError(f"{cell!r} is not whole")
+        for name, ruled in ((partition, self._settings.partitions), (qos, self._settings.qos)):
+            for other in (x for x in ruled if x.lower() == name.lower() and name not in ruled):
+                raise ValueError(f"the site file has a rule for {other!r}, but none for {name!r}")
         team = DEFAULT_TEAM if team in ("", NO_ACCOUNT) else composed(team)
         check_label("team", team)
         queued = QueueEntry("", "", "RUNNING", partitions=(partition,), qos=qos, comment=comment)

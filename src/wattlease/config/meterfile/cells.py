@@ -22,7 +22,10 @@ _STAMP = re.compile(
     r" ?(?P<half>[AP]M)? ?(?P<zone>(?:UTC|GMT)?[+-]\d\d(?::?\d\d)?|[A-Z]{1,5})?)?",
     re.IGNORECASE | re.ASCII,
 )
-_RANGE = re.compile(r" (?:-|to) | ?\u2013 ?|(?:(?<=^\d:\d\d)|(?<=^\d\d:\d\d))-(?=\d\d?:\d\d$)")
+_RANGE = re.compile(
+    r" (?:-|to) | ?\u2013 ?|(?:(?<=^\d:\d\d)|(?<=^\d\d:\d\d))-(?=\d\d?:\d\d$)"
+    r"|(?<=[Mm])-(?=\d\d?:\d\d ?[AaPp][Mm]$)"
+)
 _NUMBERS = {
     name: re.compile(
         rf"[-+]?(?:\d{{1,15}}|[1-9]\d{{0,2}}(?:[{thousands} '\u2019]\d{{3}}){{1,4}}|(?=[{mark}]\d))"

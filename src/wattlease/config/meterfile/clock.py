@@ -18,6 +18,7 @@ _ZONE_NOTE = re.compile(
     r"|BST|MES?Z|(?i:standard time|winter time|normalzeit|normaltid)"
     r"|(?:Africa|America|Asia|Australia|Europe|Pacific|US)/[\w/]+)(?![A-Za-z])"
 )
+_SPACED_OFFSET = re.compile(r"(?i)(UTC|GMT)[\s(]*([-+\u2212\u2013])\s*(?=\d)")
 
 
 class ShownCell(NamedTuple):
@@ -63,6 +64,7 @@ def stated_zone(sheet: MeterSheet, heading: str, terms: MeterTerms) -> tzinfo | 
         if words_of(each) & ZONE_WORDS
     )
     for line, text in [(sheet.header_line, f"zone {spaced}"), *texts]:
+        text = _SPACED_OFFSET.sub(lambda found: found[1] + ("+" if found[2] == "+" else "-"), text)
         # The time at which the file was made says nothing about its readings.
         names = _ZONE_NOTE.findall(re.sub(r"(?<![+\d-])\d\d?:[\d:]+ ?([AP]M )?[A-Z]+", "", text))
         if set(names) == {"UTC"} and words_of(text) & ZONE_WORDS:

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter, defaultdict
+from collections.abc import Collection
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from itertools import pairwise
 from typing import NamedTuple
@@ -9,6 +10,8 @@ from typing import NamedTuple
 from wattlease.config.contract_file import MeterTerms
 from wattlease.config.meterfile.cells import read_days, stamp_of
 from wattlease.config.meterfile.clock import ShownCell, ShownSeries
+from wattlease.config.meterfile.dates import date_place
+from wattlease.config.meterfile.edges import noted_edges
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.meterfile.sheet import MeterSheet, words_of
 from wattlease.config.meterfile.stamped import DAY, HOUR
@@ -39,21 +42,40 @@ def interval_columns(sheet: MeterSheet, terms: MeterTerms) -> dict[int, int]:
     stamps = {at: x for at, x in enumerate(map(stamp_of, bare)) if x and not x.day}
     clocks = {at: stamp.since_midnight or timedelta() for at, stamp in stamps.items()}
     if len(set(clocks.values())) >= INTERVALS_A_DAY[0]:
-        return _numbered_clocks(clocks, terms, sheet.header_line)
+        return _numbered_clocks(clocks, {terms.stamp, *noted_edges(sheet)}, sheet.header_line)
     counts = {at: int(x[1]) for at, x in enumerate(map(_COUNTED.fullmatch, bare)) if x}
     if len(set(counts.values())) < INTERVALS_A_DAY[0]:
         return {}
-    return {place: count + (0 in counts.values()) for place, count in counts.items()}
+    from_zero = _are_starts(counts.values(), sheet.joined(list(counts)), sheet, terms)
+    return {place: count + from_zero for place, count in counts.items()}
 
 
-def _numbered_clocks(clocks: dict[int, timedelta], terms: MeterTerms, line: int) -> dict[int, int]:
+def _are_starts(
+    counts: Collection[int], heading: str, sheet: MeterSheet, terms: MeterTerms
+) -> bool:
+    """Numbers from 0 are starts, unless anything says that they are ends."""
+    ends = "end" in {terms.stamp, *noted_edges(sheet)} or words_of(heading) & {
+        "he",
+        "end",
+        "ending",
+    }
+    if 0 in counts and ends:
+        cause = "an hour that ends at 0 could open or close its day: number them from 1 to 24"
+        raise MeterFileError(cause, sheet.header_line)
+    return 0 in counts
+
+
+def _numbered_clocks(
+    clocks: dict[int, timedelta], said: set[str | None], line: int
+) -> dict[int, int]:
     """Headings that begin at 00:00 are starts, and those that begin one step later are ends."""
     first = next(iter(clocks.values()))
     step = min(later - earlier for earlier, later in pairwise(sorted(set(clocks.values()))))
     if first not in (timedelta(), step) or (not first and DAY in clocks.values()):
         raise MeterFileError("the columns must run from one midnight to the next", line)
-    if terms.stamp == ("start" if first else "end"):
-        raise MeterFileError(f"the columns are no day's {terms.stamp}s, as the contract says", line)
+    if (edge := "start" if first else "end") in said:
+        cause = f"the columns are no day's {edge}s, as the contract or a note says"
+        raise MeterFileError(cause, line)
     return {at: (x or DAY) // step if first else x // step + 1 for at, x in clocks.items()}
 
 
@@ -78,7 +100,7 @@ def days_by_column(sheet: MeterSheet, numbers: dict[int, int], terms: MeterTerms
                 raise MeterFileError("this row has more cells than the header", line)
             counted += (CountedCell(n, line, x) for n, x in enumerate(beyond, len(numbers) + 1))
         by_day[days[line]] += counted
-    return CountedDays(by_day, a_day, sheet.joined([sheet.date_place, *numbers]))
+    return CountedDays(by_day, a_day, sheet.joined([date_place(sheet, terms), *numbers]))
 
 
 def days_by_counter(
@@ -86,22 +108,22 @@ def days_by_counter(
 ) -> CountedDays:
     days, counted = _days(sheet, terms), defaultdict[date, list[CountedCell]](list)
     counts = {line: int(re.findall(r"\d+", cells[place])[-1]) for line, cells in sheet.rows}
-    from_zero = 0 in counts.values()
-    if from_zero and words_of(sheet.headings[place]) & {"he", "end", "ending"}:
-        cause = "an hour that ends at 0 could open or close its day: number them from 1 to 24"
-        raise MeterFileError(cause, sheet.header_line)
+    from_zero = _are_starts(counts.values(), sheet.headings[place], sheet, terms)
     for line, cells in sheet.rows:
         number = counts[line] + from_zero
         counted[days[line]].append(CountedCell(number, line, cells[reading_place]))
     usual = Counter(max(cells).number for cells in counted.values()).most_common(1)[0][0]
-    heading = sheet.joined([sheet.date_place, place])
+    heading = sheet.joined([date_place(sheet, terms), place])
     return CountedDays(counted, _a_day(usual, sheet.header_line), heading)
 
 
 def _days(sheet: MeterSheet, terms: MeterTerms) -> dict[int, date]:
     """By line."""
-    stamps = {line: stamp_of(cells[sheet.date_place]) for line, cells in sheet.rows}
-    texts = {line: stamp.day for line, stamp in stamps.items() if stamp}
+    place, texts = date_place(sheet, terms), {}
+    for line, cells in sheet.rows:
+        if not ((stamp := stamp_of(cells[place])) and stamp.day):
+            raise MeterFileError(f"{cells[place][:40]!r} is not a date", line)
+        texts[line] = stamp.day
     days = read_days({text: line for line, text in texts.items()}, terms.dates)
     return {line: days[text] for line, text in texts.items()}
 

@@ -29,7 +29,7 @@ from wattlease.config.meterfile.stamped import clock_places, stamped_series
 from wattlease.config.sitefile.document import SiteFileError, read_text
 
 FAR = 1.5
-"""A true reading of all nines is very unlikely also to be this many times the next largest."""
+"""A true reading of all nines is very unlikely also to be this many times apart from all others."""
 
 
 class _UnderstoodFile(NamedTuple):
@@ -137,8 +137,7 @@ def _markers(values: set[float]) -> set[float]:
     """Those that are written for a missing reading: all nines, and far from every other value."""
     nines = {x for x in values if re.fullmatch("9{3,}", str(int(abs(x))))}
     others = (values - nines) or values
-    least, most = min({0, *others}), max({0, *others})
-    return {x for x in nines if not FAR * least <= x <= FAR * most}
+    return {x for x in nines if not any(1 / FAR <= other / x <= FAR for other in others)}
 
 
 def _fault(each: PlacedCell, amount: float | None, terms: MeterTerms, markers: set[float]) -> str:

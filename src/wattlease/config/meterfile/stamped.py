@@ -4,17 +4,18 @@ import re
 from collections import Counter
 from datetime import date, datetime, time, timedelta
 from itertools import groupby, pairwise
+from statistics import mode
 from typing import NamedTuple
 
 from wattlease.config.contract_file import MeterTerms
 from wattlease.config.meterfile.cells import CellStamp, read_days, stamp_of
 from wattlease.config.meterfile.clock import ZONE_WORDS, ShownCell, ShownSeries
+from wattlease.config.meterfile.dates import date_place
+from wattlease.config.meterfile.edges import END_WORDS, START_WORDS, noted_edges
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.meterfile.sheet import SAMPLED_ROWS, MeterSheet, words_of
 
 MINUTE, HOUR, DAY = timedelta(minutes=1), timedelta(hours=1), timedelta(days=1)
-START_WORDS = {"start", "starting", "begin", "beginning", "from", "von", "beginn", "fra", "début"}
-END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "til", "fin"}
 LONGER_IN_A_ROW = 3
 """So many equal gaps on end are longer intervals, and not missing readings."""
 
@@ -43,7 +44,8 @@ def _sample(sheet: MeterSheet) -> list[tuple[int, list[str]]]:
 
 def stamped_series(sheet: MeterSheet, reading_place: int, terms: MeterTerms) -> ShownSeries:
     columns = _time_columns(sheet, terms)
-    stamps = _stamps(sheet, columns.place)
+    dates_place = date_place(sheet, terms, columns.place)
+    stamps = _with_ranges(_stamps(sheet, columns.place, dates_place))
     days = read_days({stamp.day: line for line, stamp in stamps.items()}, terms.dates)
     cells = [
         ShownCell(line, _wall(days[stamp.day], stamp), stamp.zone, row[reading_place])
@@ -52,8 +54,12 @@ def stamped_series(sheet: MeterSheet, reading_place: int, terms: MeterTerms) -> 
     at_ends = _edge(sheet, columns, stamps, terms) == "end"
     cells = _with_days_closed(cells) if at_ends else cells
     step = _step(cells)
-    _check_ends(sheet, columns, stamps, step)
-    heading = sheet.joined(sorted({_date_place(sheet, columns.place), columns.place}))
+    _check_dates_follow(cells, step)
+    slips = _slips_of_ends(sheet, columns, stamps, step)
+    _check_ends(slips, step)
+    heading = sheet.joined(sorted({dates_place, columns.place}))
+    if columns.end_place is not None and all(abs(slip) <= MINUTE for slip in slips.values()):
+        heading += f" {sheet.headings[columns.end_place]}"  # It may name the clock of both.
     return ShownSeries(cells, step, at_ends, heading)
 
 
@@ -77,15 +83,8 @@ def _time_columns(sheet: MeterSheet, terms: MeterTerms) -> TimeColumns:
     return TimeColumns(chosen[0], "end" if ends else None)
 
 
-def _date_place(sheet: MeterSheet, place: int) -> int:
-    """A time goes with the nearest date to its left."""
-    stamps = enumerate(map(stamp_of, map(sheet.first_cell, range(place + 1))))
-    return max((at for at, stamp in stamps if stamp and stamp.day), default=sheet.date_place)
-
-
-def _stamps(sheet: MeterSheet, place: int) -> dict[int, CellStamp]:
+def _stamps(sheet: MeterSheet, place: int, dates_place: int) -> dict[int, CellStamp]:
     """By line, each with the date and the zone that other columns give it."""
-    date_place = _date_place(sheet, place)
     zone_places = [
         at
         for at, heading in enumerate(sheet.headings)
@@ -95,12 +94,22 @@ def _stamps(sheet: MeterSheet, place: int) -> dict[int, CellStamp]:
     ]
     stamps = {}
     for line, cells in sheet.rows:
-        stamp, beside = stamp_of(cells[place]), stamp_of(cells[date_place])
+        stamp, beside = stamp_of(cells[place]), stamp_of(cells[dates_place])
         if not stamp or not (day := stamp.day or (beside and beside.day)):
             raise MeterFileError(f"{cells[place][:40]!r} is not a time, such as 17:15", line)
         zone = stamp.zone or "".join(cells[at].upper() for at in zone_places[:1])
         stamps[line] = stamp._replace(day=day, zone=zone)
     return stamps
+
+
+def _with_ranges(stamps: dict[int, CellStamp]) -> dict[int, CellStamp]:
+    """`04:00-05:00` has an end or an offset. No zone has more than two offsets in one file."""
+    zones = {stamp.zone for stamp in stamps.values()}
+    ends = {zone: stamp_of(zone[1:]) for zone in zones if re.fullmatch(r"-\d\d:\d\d", zone)}
+    if len(ends) <= 2:
+        return stamps
+    ranges = ((line, stamp) for line, stamp in stamps.items() if stamp.zone in ends)
+    return stamps | {line: x._replace(zone="", until=ends[x.zone]) for line, x in ranges}
 
 
 def _wall(day: date, stamp: CellStamp) -> datetime:
@@ -112,9 +121,8 @@ def _wall(day: date, stamp: CellStamp) -> datetime:
 def _edge(
     sheet: MeterSheet, columns: TimeColumns, stamps: dict[int, CellStamp], terms: MeterTerms
 ) -> str:
-    notes = " ".join(cell for _, cells in sheet.notes for cell in cells).lower()
-    noted = set(re.findall(r"(?:interval|hour)s?[ -](beginning|starting|ending)", notes))
-    said = {columns.edge} if columns.edge else {"end" if x == "ending" else "start" for x in noted}
+    edge = "start" if any(stamp.until for stamp in stamps.values()) else columns.edge
+    said = {edge} if edge else noted_edges(sheet)
     if any(stamp.since_midnight == DAY for stamp in stamps.values()):
         said.add("end")
     if terms.stamp:
@@ -161,12 +169,30 @@ def _step(cells: list[ShownCell]) -> timedelta:
     return step
 
 
-def _check_ends(
+def _check_dates_follow(cells: list[ShownCell], step: timedelta) -> None:
+    """A local date beside a time in UTC jumps ahead at one midnight, and back at the other."""
+    jumps = {abs(later.wall - earlier.wall): later.line for earlier, later in pairwise(cells)}
+    if DAY + step in jumps and DAY - step in jumps:
+        cause = "the date does not change at the times' midnight: ask for both by one clock"
+        raise MeterFileError(cause, jumps[DAY + step])
+
+
+def _slips_of_ends(
     sheet: MeterSheet, columns: TimeColumns, stamps: dict[int, CellStamp], step: timedelta
-) -> None:
-    """An end may be written 00:14 for 00:15, and is an hour out where the clocks change."""
+) -> dict[int, timedelta]:
+    """By line: how much earlier on the clock an end is, than a step after its start."""
+    slips = {}
     for line, cells in sheet.rows:
         start = stamps[line]
-        end = start.until if columns.end_place is None else stamp_of(cells[columns.end_place])
-        if end and (step - (_wall(date.min, end) - _wall(date.min, start))) % HOUR > MINUTE:
+        if end := start.until if columns.end_place is None else stamp_of(cells[columns.end_place]):
+            slip = step - (_wall(date.min, end) - _wall(date.min, start))
+            slips[line] = (slip + DAY / 2) % DAY - DAY / 2
+    return slips
+
+
+def _check_ends(slips: dict[int, timedelta], step: timedelta) -> None:
+    """An end may be written 00:14 for 00:15, and is an hour out where the clocks change."""
+    usual = mode(slips.values() or [timedelta()])
+    for line, slip in slips.items():
+        if slip % HOUR > MINUTE or abs(slip - usual) > HOUR + MINUTE:
             raise MeterFileError(f"this interval does not last {step}, as the others do", line)

@@ -1,0 +1,90 @@
+"""Files that could pass for another load. Each is read rightly, or is refused by name."""
+
+from datetime import timedelta
+
+import pytest
+
+from tests.settlement.test_meter_files import slots_of
+from wattlease.config.contract_file import Contract, MeterTerms
+from wattlease.config.meterfile.reader import read_meter
+
+SLOTS = slots_of("spring", 60)[:48] + slots_of("spring", 60)[71:]
+"""Without the day on which the clocks change, which would give some of these away."""
+RIGHT = {int(x.utc.timestamp()): pytest.approx(x.kw / 1000) for x in SLOTS}
+DAY = timedelta(days=1)
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(header, row, **terms):
+        (path := tmp_path / "meter.csv").write_text("\n".join([header, *map(row, SLOTS)]))
+        series = read_meter([path], Contract("Europe/Oslo", meter=MeterTerms(**terms)))
+        return {start_s: reading.mean_mw for start_s, reading in series.by_start_s.items()}
+
+    return read
+
+
+def plain(x):
+    return f"{x.start:%F %H:%M},{x.kw}"
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("Used,Revised,Start Time,kW", lambda x: f"{x.start:%F},{x.start + DAY:%F,%H:%M},{x.kw}"),
+        ("Revised,Used,HE,kW", lambda x: f"{x.start + DAY:%F},{x.start:%F},{x.number},{x.kw}"),
+    ],
+)
+def test_two_dates_that_differ_need_the_contract_to_choose(read, header, row):
+    with pytest.raises(ValueError, match="date_column"):
+        read(header, row)
+    assert read(header, row, date_column="Used") == RIGHT
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        (
+            "Start Date,End Date,Start Time,End Time,kW",
+            lambda x: f"{x.start:%F},{x.end:%F},{x.start:%H:%M},{x.end:%H:%M},{x.kw}",
+        ),
+        ("Date,Billed,Start,kW", lambda x: f"{x.start:%F,2026-04-09,%H:%M},{x.kw}"),
+        ("Period,kW", lambda x: f"{x.start:%F %H:%M}-{x.end:%H:%M},{x.kw}"),
+        ("Date,Period,kW", lambda x: f"{x.start:%F,%I:%M %p}-{x.end:%I:%M %p},{x.kw}"),
+        ("Start,End (UTC),kW", lambda x: f"{x.utc:%F %H:%M},{x.utc + DAY / 24:%F %H:%M},{x.kw}"),
+        ("Start,kW", lambda x: f"{x.utc - 5 * DAY / 24:%F %H:%M}-05:00,{x.kw}"),
+    ],
+)
+def test_these_are_read_rightly(read, header, row):
+    assert read(header, row) == RIGHT
+
+
+def from_zero(x):
+    return f"{x.end:%F},{x.end.hour},{x.kw}"
+
+
+def with_a_long_row(x):
+    return f"{x.start:%F %H:%M},{x.end + (x is SLOTS[5]) * DAY / 12:%F %H:%M},{x.kw}"
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "terms", "says"),
+    [
+        ("Start (UTC + 01:00),kW", plain, {}, "time_zone"),
+        ("Time zone: UTC + 1\nStart,kW", plain, {}, "time_zone"),
+        ("Time zone: UTC\N{MINUS SIGN}05:00\nStart,kW", plain, {}, "time_zone"),
+        ("Date,Hour,kW", from_zero, {"stamp": "end"}, "from 1 to 24"),
+        ("Readings are hour ending\nDate,Hour,kW", from_zero, {}, "from 1 to 24"),
+        ("Date,Start (UTC),kW", lambda x: f"{x.start:%F},{x.utc:%H:%M},{x.kw}", {}, "one clock"),
+        ("Scale factor: 40\nStart,kW", plain, {}, "multiplier"),
+        ("Start,End,kW", with_a_long_row, {}, "csv:7: this interval does not last"),
+    ],
+)
+def test_these_are_refused_with_their_cause(read, header, row, terms, says):
+    with pytest.raises(ValueError, match=says):
+        read(header, row, **terms)
+
+
+def test_nines_far_under_the_load_are_a_missing_reading(read):
+    got = read("Start,kW", lambda x: f"{x.start:%F %H:%M},{9999 if x is SLOTS[5] else x.kw}")
+    assert got == RIGHT | {int(SLOTS[5].utc.timestamp()): None}
