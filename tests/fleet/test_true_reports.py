@@ -4,6 +4,7 @@ import pytest
 
 from tests.control.events.test_reserves import terms
 from tests.fleet.live import LOAD_MW, LiveFleet
+from tests.fleet.test_sites import restored_while_cut_off
 from wattlease.model import api
 
 
@@ -26,6 +27,16 @@ def test_a_sites_named_drop_and_its_share_add_up(first):
     given_mw = 2 * LOAD_MW - fleet.power_mw(answer.due, answer.end).mean()
     assert given_mw >= 0.03
     assert claimed_mw(fleet, "e") == pytest.approx(given_mw - 0.015, rel=0.05)
+
+
+def test_a_share_still_adds_up_after_its_site_is_restored():
+    fleet = LiveFleet((1, 20))
+    own = fleet.request("own", hold_s=150, drop_mw=0.015, programme="local")
+    assert fleet.ask(own, site=0).result == "accepted"
+    restored_while_cut_off(fleet, drop_mw=0.015)
+    fleet.heal()
+    fleet.wait(36)
+    assert 2 * LOAD_MW - sum(site.samples[-1].site_w for site in fleet.sites) / 1e6 >= 0.03
 
 
 def test_a_fleet_is_offered_only_what_its_sites_have_not_sold():

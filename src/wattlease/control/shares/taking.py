@@ -11,6 +11,7 @@ from wattlease.control.shares.era_watch import EraWatch
 from wattlease.control.shares.outlook import Outlooks
 from wattlease.ledger import entries
 from wattlease.ledger.eras import EraChecked
+from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.share_views import (
     accepted_holds,
@@ -206,9 +207,8 @@ class ShareDesk:
     ) -> bool:
         """The lost history had promised it, so it is kept even if its deadline has passed."""
         at, baseline_w = self._clock.calendar(now), self._status(now).baseline_mw * 1e6
-        event = EventRecord(
-            hold, hold.start or at, baseline_w, actor, hold.target_w(0.0), fallen_w=0.0, asked_at=at
-        )
+        event = EventRecord(hold, hold.start or at, baseline_w, actor, fallen_w=0.0, asked_at=at)
+        OtherProgrammes(hold, self._leader.commitments.events()).stack(event)
         return self._tenure.append(entries.EventAnswered(event), actor, decided)
 
     def _release(self, name: str, actor: str, now: LeaseTime, then: Callable[[], None]) -> None:
