@@ -114,12 +114,12 @@ def test_a_site_that_has_just_withdrawn_from_everything_adds_nothing_to_an_offer
     fleet.accepted(drop_mw=refusal.feasible_mw)
 
 
-def restored_while_cut_off(fleet, drop_mw=0.1):
+def restored_while_cut_off(fleet):
     cluster = fleet.sites[0]
     faults = ScenarioFaults(cluster, DiskFaults(cluster, False))
     restorer = Restorer(cluster, faults, fleet.run._site_clients[0])
     backup = restorer.back_up()
-    fleet.accepted(drop_mw=drop_mw, hold_s=90)
+    fleet.accepted(drop_mw=0.1, hold_s=90)
     fleet.wait(12)
     fleet.cut(0)
     restorer.restore_or_override(backup)

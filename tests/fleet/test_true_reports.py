@@ -4,8 +4,10 @@ import pytest
 
 from tests.control.events.test_reserves import terms
 from tests.fleet.live import LOAD_MW, LiveFleet
-from tests.fleet.test_sites import restored_while_cut_off
 from wattlease.model import api
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.fleet.run import Restorer
 
 
 def claimed_mw(fleet, name, site=None):
@@ -33,9 +35,14 @@ def test_a_share_still_adds_up_after_its_site_is_restored():
     fleet = LiveFleet((1, 20))
     own = fleet.request("own", hold_s=150, drop_mw=0.015, programme="local")
     assert fleet.ask(own, site=0).result == "accepted"
-    restored_while_cut_off(fleet, drop_mw=0.015)
-    fleet.heal()
-    fleet.wait(36)
+    cluster = fleet.sites[0]
+    faults = ScenarioFaults(cluster, DiskFaults(cluster, False))
+    restorer = Restorer(cluster, faults, fleet.run._site_clients[0])
+    backup = restorer.back_up()
+    fleet.accepted(drop_mw=0.015, hold_s=90)
+    fleet.wait(12)
+    restorer.restore(backup)
+    fleet.wait(60)
     assert 2 * LOAD_MW - sum(site.samples[-1].site_w for site in fleet.sites) / 1e6 >= 0.03
 
 
