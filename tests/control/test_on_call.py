@@ -62,3 +62,26 @@ def test_offers_and_refusals_begin_with_what_to_change(pausable, remedy):
     assert live.ask(api.GetOffer()).firm[2].limited_by.startswith(remedy.before(""))
     reason = live.event("all", 10, drop_mw=99).reason
     assert reason.startswith(remedy.before("within ")) and reason.count(remedy) == 1
+
+
+def test_a_new_leader_gives_a_server_time_to_report_before_it_may_be_declared_dead():
+    live = LiveSite(40)
+    server, old = live.cluster.servers[0], live.cluster.leader()
+    server.agent.freeze()
+    old.kill()
+    while live.cluster.leader() in (None, old) or not live.leader:
+        live.wait(0.01)
+    assert live.ask(api.DeclareDead(server.name)).code == "unavailable"
+    live.wait(5)
+    assert live.ask(api.DeclareDead(server.name)).service == "dead"
+
+
+def test_only_an_operators_word_lets_an_upgrade_go_on_without_a_silent_server():
+    live = LiveSite(6)
+    server = live.cluster.servers[0]
+    server.agent.freeze()
+    live.wait(10)
+    for service, awaited in (("faulty", True), ("drained", False)):
+        live.leader.ledger.state.service[server.name] = service
+        groups = live.leader.upgrades.versions(live.snapshot().now).daemons
+        assert any(group.version is None for group in groups) == awaited

@@ -49,6 +49,8 @@ ROUTINE_S = 0.6
 """Routine checkpoints in flight may add up to this many seconds of the storage's bandwidth."""
 SLOW_S = 10.0
 """One that outlasts its transfer by this is waiting for its job, and no longer counts."""
+LONGEST_TURN_S = 60.0
+"""Nor does any count for longer than this, since its size is only its owner's word."""
 MAX_ATTEMPTS = 2000
 OVERDUE_S = 10.0
 """A checkpoint often waits a few seconds for its turn. After this long, its job says why."""
@@ -167,7 +169,11 @@ class Checkpoints:
     def _flying(self, now: LeaseTime) -> list[Attempt]:
         """A job that tries to leave again after a failure holds up no other."""
         attempts = [x for x in self.attempts.values() if not (x.hold and self.setback(x.job))]
-        return [x for x in attempts if now - x.began < SLOW_S + self._transfer_s(x.job)]
+        return [
+            x
+            for x in attempts
+            if now - x.began < min(SLOW_S + self._transfer_s(x.job), LONGEST_TURN_S)
+        ]
 
     def resting(self, now: LeaseTime) -> Mask:
         """The servers whose job's last attempt failed a moment ago."""

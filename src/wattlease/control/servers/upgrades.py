@@ -80,7 +80,8 @@ class Upgrades:
     def _agents(self, since: float) -> Ints:
         readings, index_of = self._server_table.readings, self._allocations.inventory.site.index_of
         builds = np.where(readings["heard"] > since, readings["build"].astype(np.int64), SILENT)
-        for name in index_of.keys() & self._allocations.ledger.state.service:
+        service = self._allocations.ledger.state.service
+        for name in (x for x in index_of.keys() & service if service[x] != "faulty"):
             builds[index_of[name]] = builds[index_of[name]] or WITHDRAWN
         return builds
 
