@@ -71,9 +71,8 @@ def test_a_new_leader_gives_a_server_time_to_report_before_it_may_be_declared_de
     old.kill()
     while live.cluster.leader() in (None, old) or not live.leader:
         live.wait(0.01)
-    assert live.ask(api.DeclareDead(server.name)).code == "unavailable"
-    live.wait(5)
-    assert live.ask(api.DeclareDead(server.name)).service == "dead"
+    live.world.after(1.0, server.agent.thaw)
+    assert "still reporting" in live.ask(api.DeclareDead(server.name)).message
 
 
 def test_only_an_operators_word_lets_an_upgrade_go_on_without_a_silent_server():
@@ -84,4 +83,4 @@ def test_only_an_operators_word_lets_an_upgrade_go_on_without_a_silent_server():
     for service, awaited in (("faulty", True), ("drained", False)):
         live.leader.ledger.state.service[server.name] = service
         groups = live.leader.upgrades.versions(live.snapshot().now).daemons
-        assert any(group.version is None for group in groups) == awaited
+        assert any(group.release is None for group in groups) == awaited

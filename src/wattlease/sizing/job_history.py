@@ -150,7 +150,7 @@ class _RowReader:
                 yield job
         for column in (column for column, timed in self._have_clocks.items() if not timed):
             cause = f"no job's {column} has a time of day: put the date and the time in one cell"
-            raise SiteFileError(path, None, cause)
+            raise SiteFileError(path, line, cause)
 
     def _ragged(self, cells: list[str]) -> _PastJob | None:
         """Cells beyond the header's are parts of free text, if only one job can be read so."""
