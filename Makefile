@@ -35,7 +35,7 @@ test-all: $(VENV)/installed-all
 	$(BIN)/$(PYTEST) -m "$(ONLY)"
 
 test-kubernetes: $(VENV)/installed-all .venv/kubernetes/installed
-	$(BIN)/pytest -qs tests/adapters/kubernetes/real_clusters.py $(ARGS)
+	$(BIN)/pytest -qs tests/adapters/kubernetes/test_control_plane.py tests/adapters/kubernetes/real_clusters.py $(ARGS)
 
 test-known: CORES_PER_WORKER = 2
 test-known: $(VENV)/installed-all .venv/kubernetes/installed

@@ -24,6 +24,7 @@ OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
 """It has one core more, since it runs simulations beside tests in real time."""
 PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus", "mosquitto")
+REAL_KUBERNETES = "tests/adapters/kubernetes/test_control_plane.py"
 
 BATCH_S = 45
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
@@ -79,6 +80,9 @@ class Plan:
             self.all = self.install("all", ".venv/all", "installed-all")
             apt = ["apt-get", "install", "-y", "-qq", "--no-install-recommends", *PACKAGES]
             self.all.installs += (Task("install/debian", apt, FIRST, isolated=False),)
+        kubernetes = ["make", ".venv/kubernetes/installed"]
+        self.kubernetes = Task("install/kubernetes", kubernetes, FIRST, isolated=False)
+        yield self.kubernetes
         yield from {*self.quick.installs, *self.all.installs}
         yield self.collect("newest", self.quick, self.newest_tasks)
         if self.wants("lint"):
@@ -141,6 +145,8 @@ class Plan:
             asked = max(test["cores"] for test in batch)
             task = self.task_for(name, batch, max(CORES[lane], asked))
             task.needs, task.load = environment.installs, asked or LOAD[lane]
+            if any(test.startswith(REAL_KUBERNETES) for test in task.tests):
+                task.needs += (self.kubernetes,)
             ids = task.file("ids.json")
             ids.parent.mkdir(parents=True, exist_ok=True)
             ids.write_text(json.dumps(task.tests))

@@ -18,7 +18,8 @@ metadata:
 ---
 # The gate is closed to the namespaces that the adapter lists here, under `namespaces`,
 # and to the waiting pods that it lists under `held`.
-# Under `least-run.NAMESPACE` it says how deep that namespace's slices go, for grace.yaml.
+# For grace.yaml, it says under `opted-in` which namespaces opt in, and under `least-run.NAMESPACE`
+# how deep their slices go.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: gate, namespace: wattlease}
@@ -47,10 +48,10 @@ kind: ClusterRole
 metadata: {name: wattlease-read}
 rules:
   - {apiGroups: [""], resources: [pods, nodes], verbs: [list, watch]}
-  - {apiGroups: [batch], resources: [jobs], verbs: [list, watch]}
+  - {apiGroups: [batch], resources: [jobs, cronjobs], verbs: [list, watch]}
   - apiGroups: [admissionregistration.k8s.io]
-    resources: [mutatingadmissionpolicies, mutatingadmissionpolicybindings]
-    resourceNames: [wattlease-gate]
+    resources: [mutatingadmissionpolicies, mutatingadmissionpolicybindings, validatingadmissionpolicies, validatingadmissionpolicybindings]
+    resourceNames: [wattlease-gate, wattlease-trial, wattlease-guard, wattlease-hold]
     verbs: [get]
 ---
 apiVersion: rbac.authorization.k8s.io/v1

@@ -15,12 +15,10 @@ spec:
   matchConditions:
     - name: gate-is-closed
       expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
-    - name: needs-the-scheduler  # Kubernetes refuses a gate on a pod that names its node.
-      expression: object.spec.?nodeName.orValue('') == ''
     - name: is-no-system-pod
       expression: >-
         !object.spec.?priorityClassName.orValue('').startsWith('system-')
-        && !object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind == 'DaemonSet')
+        && !object.metadata.?ownerReferences.orValue([]).exists(owner, owner.kind in ['DaemonSet', 'Node'])
     - name: lacks-the-gate
       expression: "!object.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')"
   mutations:
@@ -29,6 +27,19 @@ spec:
         expression: >-
           (has(object.spec.schedulingGates) ? [] : [JSONPatch{op: 'add', path: '/spec/schedulingGates', value: []}])
           + [JSONPatch{op: 'add', path: '/spec/schedulingGates/-', value: {'name': 'wattlease/power'}}]
+    # Kubernetes refuses a gate on a pod that names its node. So it is tied to that node by affinity
+    # instead, and tolerates the taints that only the scheduler would have minded.
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          object.spec.?nodeName.orValue('') == '' ? [] :
+          (has(object.spec.affinity) ? [] : [JSONPatch{op: 'add', path: '/spec/affinity', value: {}}])
+          + (has(object.spec.tolerations) ? [] : [JSONPatch{op: 'add', path: '/spec/tolerations', value: []}])
+          + [JSONPatch{op: 'add', path: '/spec/tolerations/-', value: {'operator': 'Exists', 'effect': 'NoSchedule'}},
+            JSONPatch{op: 'add', path: '/spec/affinity/nodeAffinity', value: {
+              'requiredDuringSchedulingIgnoredDuringExecution': {'nodeSelectorTerms': [{'matchFields': [
+                {'key': dyn('metadata.name'), 'operator': dyn('In'), 'values': dyn([object.spec.nodeName])}]}]}}},
+            JSONPatch{op: 'remove', path: '/spec/nodeName'}]
 ---
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicyBinding
@@ -63,7 +74,7 @@ spec:
         || !oldObject.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
     - message: a promise to the grid counts on how this pod may be paused
       expression: >-
-        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s', 'wattlease/start-s', 'wattlease/probe-s'].all(key,
+        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s', 'wattlease/start-s', 'wattlease/probe-s', 'wattlease/deadline-s'].all(key,
         object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
     - message: a promise to the grid counts on slicing this pod, and a deadline or a DaemonSet as its owner would end that
       expression: >-

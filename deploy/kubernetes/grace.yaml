@@ -82,8 +82,8 @@ spec:
           + [JSONPatch{op: 'add', path: '/metadata/annotations/wattlease~1start-s', value: string(variables.toStart)}]
           + variables.timed.map(it, it.isStartup
             ? JSONPatch{op: 'add', path: it.path + 'failureThreshold',
-                value: variables.toStartInSlices / it.probe.periodSeconds + 2}
-            : JSONPatch{op: 'add', path: it.path + 'initialDelaySeconds', value: variables.toStartInSlices})
+                value: [variables.toStartInSlices / int(it.probe.periodSeconds) + 2, 2147483647].min()}
+            : JSONPatch{op: 'add', path: it.path + 'initialDelaySeconds', value: [variables.toStartInSlices, 2147483647].min()})
     # A pod that wants its answers within a stall or so is left as it is, and is only capped.
     - patchType: JSONPatch
       jsonPatch:
@@ -100,6 +100,40 @@ kind: MutatingAdmissionPolicyBinding
 metadata: {name: wattlease-grace}
 spec:
   policyName: wattlease-grace
+  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
+---
+# Nobody can raise a pod's own deadline later. Such a pod is never sliced, but its node may be
+# capped, so this gives it four times as long, and keeps what it asked for in wattlease/deadline-s.
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicy
+metadata: {name: wattlease-deadline}
+spec:
+  failurePolicy: Ignore  # A pod that it misses runs at full speed.
+  reinvocationPolicy: Never
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}
+  matchConditions:
+    - name: has-a-bare-deadline
+      expression: >-
+        has(object.spec.activeDeadlineSeconds) && !object.metadata.?annotations[?'wattlease/deadline-s'].hasValue()
+    - name: has-opted-in
+      expression: request.namespace in params.?data[?'opted-in'].orValue('').split(' ')
+  mutations:
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: >-
+          (has(object.metadata.annotations) ? [] : [JSONPatch{op: 'add', path: '/metadata/annotations', value: {}}]) + [
+            JSONPatch{op: 'add', path: '/metadata/annotations/wattlease~1deadline-s', value: string(object.spec.activeDeadlineSeconds)},
+            JSONPatch{op: 'add', path: '/spec/activeDeadlineSeconds',
+              value: [4 * int(object.spec.activeDeadlineSeconds), 2147483647].min()}]
+---
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicyBinding
+metadata: {name: wattlease-deadline}
+spec:
+  policyName: wattlease-deadline
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
 # A deletion that names a shorter period would thaw the pod, so none may while the gate is closed.

@@ -41,3 +41,40 @@ kind: MutatingAdmissionPolicyBinding
 metadata: {name: wattlease-loans}
 spec:
   policyName: wattlease-loans
+---
+# A cap slows every pod on its node, so Jobs of any namespace may have to be lent time.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: wattlease-lend}
+rules:
+  - {apiGroups: [batch], resources: [jobs], verbs: [patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: wattlease-lend}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: wattlease-lend}
+subjects: [{kind: ServiceAccount, name: adapter, namespace: wattlease}]
+---
+# That right is for deadlines alone.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: wattlease-lend}
+spec:
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [batch], apiVersions: [v1], resources: [jobs], operations: [UPDATE]}
+  matchConditions:
+    - name: from-the-adapter
+      expression: request.userInfo.username == 'system:serviceaccount:wattlease:adapter'
+  validations:
+    - message: the adapter may change nothing in a Job's spec but its deadline
+      expression: >-
+        dyn(object).spec.transformMap(key, it, key != 'activeDeadlineSeconds', it)
+        == dyn(oldObject).spec.transformMap(key, it, key != 'activeDeadlineSeconds', it)
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: wattlease-lend}
+spec:
+  policyName: wattlease-lend
+  validationActions: [Deny]

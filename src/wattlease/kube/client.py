@@ -36,6 +36,16 @@ class KubeRefusalError(SchedulerError):
         self.status = status
 
 
+def is_final(error: SchedulerError) -> bool:
+    """Whether the request was refused for good. Any other failure may also have taken seconds."""
+    return isinstance(error, KubeRefusalError) and error.status < 500 and error.status != 429
+
+
+def lacks_a_right(error: SchedulerError) -> bool:
+    """An admission policy can answer 403 too, but not in the authorizer's words."""
+    return isinstance(error, KubeRefusalError) and "cannot patch resource" in str(error)
+
+
 class KubeApi:
     """Any number of threads may share one. Each call may raise `SchedulerError`."""
 
@@ -52,6 +62,12 @@ class KubeApi:
         """A strategic merge patch: it names only what is to change."""
         with _translating_errors(path):
             self._request("PATCH", path, msgspec.json.encode(change))
+
+    def try_patch(self, path: str, change: object) -> KubeObject:
+        """What the object would be after this patch and every admission policy. Nothing changes."""
+        with _translating_errors(path):
+            answer = self._request("PATCH", f"{path}?dryRun=All", msgspec.json.encode(change))
+            return msgspec.json.decode(answer, type=KubeObject)
 
     def lines(self, path: str) -> Iterator[bytes]:
         with _translating_errors(path), closing(self._connect(WATCH_S + REQUEST_S)) as connection:

@@ -18,6 +18,7 @@ class OwnerReference(_Fields, frozen=True):
     name: str
     uid: str
     controller: bool = False
+    api_version: str = ""
 
 
 class Metadata(_Fields, frozen=True):
@@ -35,6 +36,10 @@ class Metadata(_Fields, frozen=True):
 
 class KubeObject(_Fields, frozen=True):
     metadata: Metadata
+
+    @property
+    def owner(self) -> OwnerReference | None:
+        return next((each for each in self.metadata.owner_references if each.controller), None)
 
 
 class ContainerProbe(_Fields, frozen=True):
@@ -65,8 +70,34 @@ class SchedulingGate(_Fields, frozen=True):
     name: str
 
 
+class NodeRequirement(_Fields, frozen=True):
+    key: str
+    operator: str
+    values: tuple[str, ...] = ()
+
+
+class NodeTerm(_Fields, frozen=True):
+    match_expressions: tuple[NodeRequirement, ...] = ()
+    match_fields: tuple[NodeRequirement, ...] = ()
+
+
+class NodeTerms(_Fields, frozen=True):
+    node_selector_terms: tuple[NodeTerm, ...] = ()
+
+
+class NodeAffinity(_Fields, frozen=True):
+    required_during_scheduling_ignored_during_execution: NodeTerms = NodeTerms()
+
+
+class PodAffinities(_Fields, frozen=True):
+    node_affinity: NodeAffinity = NodeAffinity()
+
+
 class PodSpec(_Fields, frozen=True):
     node_name: str = ""
+    node_selector: dict[str, str] = {}
+    affinity: PodAffinities = PodAffinities()
+    resource_claims: tuple[Present, ...] = ()
     containers: tuple[PodContainer, ...] = ()
     init_containers: tuple[PodContainer, ...] = ()
     active_deadline_seconds: int | None = None
@@ -104,10 +135,6 @@ class Pod(KubeObject, frozen=True):
     status: PodStatus = PodStatus()
 
     @property
-    def owner(self) -> OwnerReference | None:
-        return next((each for each in self.metadata.owner_references if each.controller), None)
-
-    @property
     def lasting(self) -> list[tuple[PodContainer, ContainerStatus]]:
         """The containers that run for as long as it does, sidecars too, each with its status."""
         spec, status = self.spec, self.status
@@ -123,6 +150,14 @@ class BatchJobSpec(_Fields, frozen=True):
 
 class BatchJob(KubeObject, frozen=True):
     spec: BatchJobSpec = BatchJobSpec()
+
+
+class CronJobSpec(_Fields, frozen=True):
+    concurrency_policy: str = "Allow"
+
+
+class CronJob(KubeObject, frozen=True):
+    spec: CronJobSpec = CronJobSpec()
 
 
 class KubeNodeStatus(_Fields, frozen=True):

@@ -34,6 +34,8 @@ START_KEY = f"{OUR_KEYS}start-s"
 """The running time that its containers need to start in. The same policy lengthens their probes."""
 PROBE_KEY = f"{OUR_KEYS}probe-s"
 """The running time that it needs to answer a probe in. The same policy lengthens their timeouts."""
+DEADLINE_KEY = f"{OUR_KEYS}deadline-s"
+"""The deadline that it asked for. A policy has lengthened its own, so that it outlasts any cap."""
 AT_ONCE_S = 1
 """A grace period of no more than this is how Kubernetes is told not to wait for a save."""
 
@@ -83,6 +85,11 @@ def objection(pod: Pod, pattern: Pattern, kubelet_grace_s: int | None = None) ->
         ):
             return f"a probe of {container.name} needs {lack}"
     return None
+
+
+def has_bare_deadline(pod: Pod) -> bool:
+    """Whether even a cap could get it killed by its own `activeDeadlineSeconds`."""
+    return bool(pod.spec.active_deadline_seconds) and DEADLINE_KEY not in pod.metadata.annotations
 
 
 def cuts_short(given_s: float | None, needed_s: float) -> bool:

@@ -25,14 +25,16 @@ def running_kubelets() -> list[Path]:
     return [Path(f"/proc/{x}") for x in named if procfs.status(x).get("Uid", [""])[0] == "0"]
 
 
-def kubelet_objection(kubelets: list[Path], declared_s: int | None) -> str | None:
+def kubelet_objection(
+    kubelets: list[Path], declared_s: int | None, has_passed: bool = False
+) -> str | None:
     """Why no pod here may be sliced, if the site's `kubelet_grace_s` is not true of this node."""
     try:
         graces_s = [grace_s for each in kubelets for grace_s in _graces_s(_settings(each))]
         unknown = None if kubelets else "no process here is called kubelet"
     except (OSError, ValueError, TypeError, LookupError, yaml.YAMLError) as error:
         graces_s, unknown = [], f"the kubelet's settings cannot be read ({error})"
-    if unknown and declared_s is None:
+    if unknown and declared_s is None and not has_passed:
         return f"{unknown}, so set kubelet_grace_s under [kubernetes]"
     least_s = min((each for each in graces_s if each > AT_ONCE_S), default=None)
     if least_s is None or (declared_s is not None and AT_ONCE_S < declared_s <= least_s):

@@ -19,6 +19,8 @@ from wattlease.runner.pods import NodePods
 
 KUBELET_AGAIN_S = 1.0
 """How often a node that may not slice looks again at its kubelet and at the site's setting."""
+KUBELET_RECHECK_S = 5.0
+"""The same for a node that may. A kubelet can be restarted with other settings at any time."""
 
 
 class PodBrake:
@@ -63,11 +65,12 @@ class PodBrake:
         self._closed.set()
 
     def _check_kubelet(self, kubelets: Callable[[], list[Path]]) -> None:
-        """Until it passes once. A later doubt would thaw pods that offers already count on."""
+        """Once it has passed, a kubelet that is only restarting raises no doubt."""
         while True:
             if tenants := self._folder.read_tenants():
-                self._doubt = kubelet_objection(kubelets(), tenants.kubelet_grace_s)
-            if not self._doubt or self._closed.wait(KUBELET_AGAIN_S):
+                has_passed = self._doubt is None
+                self._doubt = kubelet_objection(kubelets(), tenants.kubelet_grace_s, has_passed)
+            if self._closed.wait(KUBELET_AGAIN_S if self._doubt else KUBELET_RECHECK_S):
                 return
 
     def _sliceable(self, cgroups: dict[str, Path]) -> set[str]:

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 from tests.runner.harness import REPOSITORY, eventually
@@ -31,6 +32,18 @@ def in_a_cluster(command: list[str], nodes: list[str], **variables: str) -> list
     }
     script = str(Path(__file__).with_name("cluster_up.sh"))
     return ["env", *(f"{key}={x}" for key, x in variables.items()), "bash", script, *command]
+
+
+def run_inside(file, nodes, **variables):
+    pytest_there = [sys.executable, "-m", "pytest", "-q", "-rfEP", "-p", "no:cacheprovider"]
+    command = in_a_cluster([*pytest_there, str(Path(__file__).with_name(file))], nodes, **variables)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as script:
+        try:
+            output = script.communicate()[0]
+        finally:
+            script.terminate()  # After a SIGKILL it could not remove its cgroups.
+    print(output.decode(errors="replace"))
+    assert script.returncode == 0
 
 
 def admin_kubeconfig() -> Path:

@@ -1,4 +1,4 @@
-"""The adapter with a real API server and a fake leader. `real_clusters.py` runs these."""
+"""The adapter with a real API server and a fake leader. `test_control_plane.py` runs these."""
 
 import json
 import subprocess
@@ -10,13 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.adapters.kubernetes.bed import create, get, install, job, kubectl, pod, pod_spec
-from tests.adapters.slurm.fakes import FakeCluster, site_with
-from tests.runner.harness import eventually
+from tests.adapters.kubernetes.fakes import GatedCluster
+from tests.adapters.slurm.fakes import site_with
+from tests.runner.harness import REPOSITORY, eventually
 from wattlease.adapters.kubernetes.adapter import KubeMirrors, KubernetesAdapter
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
 from wattlease.kube.client import KubeApi, KubeRefusalError
 from wattlease.kube.objects import KubeObject, Pod
-from wattlease.kube.pods import GANG_KEYS, objection
+from wattlease.kube.pods import GANG_KEYS, has_bare_deadline, objection
 from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import pattern_of
 
@@ -28,12 +29,6 @@ class Clock:
     @property
     def now(self):
         return time.time()
-
-
-class GatedCluster(FakeCluster):
-    def report_occupancy(self, occupied, fault=None, gate_open=False):
-        self.gate_open = gate_open
-        return super().report_occupancy(occupied, fault)
 
 
 class Rig:
@@ -187,14 +182,13 @@ def test_the_gate_spares_other_namespaces_and_system_pods_and_goes_with_the_book
     rig.close_gate()
     assert not gates_of_a_new_pod("--namespace=default")
     assert not gates_of_a_new_pod(priorityClassName="system-node-critical")
-    assert not gates_of_a_new_pod(nodeName="g1")
     assert len(gates_of_a_new_pod(schedulingGates=[{"name": "theirs"}])) == 2
     rig.cluster.windows.clear()
     rig.until(lambda: not gates_of_a_new_pod())
     assert rig.cluster.gate_open
 
 
-def test_a_gang_is_let_through_whole_and_its_like_wait_while_it_finds_no_node(rig):
+def test_a_gang_is_let_through_whole(rig):
     rig.close_gate()
     create(job("first", pod_spec(SLEEP), parallelism=3))
     rig.until(lambda: rig.cluster.asked and rig.cluster.asked[-1][0] == 3)
@@ -202,12 +196,46 @@ def test_a_gang_is_let_through_whole_and_its_like_wait_while_it_finds_no_node(ri
     rig.cluster.grants = 1
     rig.until(lambda: not gated_pods())
     assert rig.cluster.reserved == [("train", 3)]
-    rig.until(lambda: kubectl("get", "pods", "-ojson").count("Unschedulable") == 3)
-    create(pod("second", pod_spec(SLEEP)))
-    rig.until(lambda: rig.adapter.keeper.survey.has_backlog)
-    rig.cluster.grants = 1
-    rig.adapter.step(time.time())
-    assert gated_pods() == 1
+
+
+def test_a_pod_that_names_its_node_waits_for_a_grant_and_then_gets_that_node(rig):
+    rig.close_gate()
+    for name in ("g3", "g4"):  # Each is tainted as not ready.
+        node = {"metadata": {"name": name}, "status": {"allocatable": {"cpu": "4", "pods": "9"}}}
+        create({"apiVersion": "v1", "kind": "Node"} | node)
+    try:
+        assert gates(create(pod("pinned", pod_spec(SLEEP, nodeName="g4")))) == ["wattlease/power"]
+        rig.until(lambda: rig.cluster.asked)
+        assert "nodeName" not in get("pod/pinned")["spec"]
+        rig.cluster.grants = 99
+        assert rig.until(lambda: get("pod/pinned")["spec"].get("nodeName")) == "g4"
+    finally:
+        kubectl("delete", "node/g3", "node/g4")
+
+
+def test_a_new_pods_own_deadline_is_lengthened_for_caps(rig):
+    def made(deadline_s, *options):
+        new = pod("trial", pod_spec(SLEEP, activeDeadlineSeconds=deadline_s))
+        return msgspec.convert(create(new, "--dry-run=server", *options), Pod)
+
+    rig.until(lambda: made(60).spec.active_deadline_seconds == 240)
+    assert not has_bare_deadline(made(60)) and not has_bare_deadline(made(2**31 - 1))
+    assert has_bare_deadline(made(60, "--namespace=default"))
+
+
+def test_a_pod_with_endless_tries_to_start_can_be_made(rig):
+    rig.until(lambda: grace_of_a_new_pod(30)[1])
+    probe = {"tcpSocket": {"port": 80}, "failureThreshold": 2**31 - 1}
+    made = create(pod("trial", pod_spec(SLEEP, {"startupProbe": probe})), "--dry-run=server")
+    assert made["spec"]["containers"][0]["startupProbe"]["failureThreshold"] == 2**31 - 1
+
+
+def test_in_any_namespace_the_adapter_may_change_a_jobs_deadline_and_nothing_else(rig):
+    create(job("theirs", pod_spec(SLEEP), suspend=True), "--namespace=default")
+    api, path = KubeApi(rig.kubeconfig), "/apis/batch/v1/namespaces/default/jobs/theirs"
+    api.patch(path, {"spec": {"activeDeadlineSeconds": 400}})
+    with pytest.raises(KubeRefusalError, match="but its deadline"):
+        api.patch(path, {"spec": {"parallelism": 9}})
 
 
 def test_a_pod_that_already_waited_for_a_node_gets_one_only_with_a_grant(rig):
@@ -312,4 +340,16 @@ def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):
 
 def test_without_its_policy_the_adapter_tells_the_leader_not_to_count_on_it(rig):
     kubectl("delete", "mutatingadmissionpolicybinding/wattlease-gate")
-    assert "wattlease-gate" in rig.until(lambda: rig.cluster.fault)
+    rig.until(lambda: "wattlease-gate" in (rig.cluster.fault or ""))
+
+
+def test_policies_that_were_reinstalled_and_hold_nothing_are_not_counted_on(rig):
+    """It comes last, since only a restart makes this API server follow the ConfigMap again."""
+    kinds = "mutatingadmissionpolicybindings,validatingadmissionpolicybindings"
+    kubectl("delete", kinds, "--all")
+    eventually(lambda: not grace_of_a_new_pod(30)[1], 60)
+    time.sleep(3)  # Each of the two kinds of policy is compiled anew once a second.
+    kubectl("apply", "--namespace=wattlease", "-f", str(REPOSITORY / "deploy/kubernetes"))
+    rig.cluster.book(600, 60)
+    rig.until(lambda: "restart" in (rig.cluster.fault or "") or gates_of_a_new_pod())
+    assert rig.cluster.gate_open or gates_of_a_new_pod()

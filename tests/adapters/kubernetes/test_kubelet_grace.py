@@ -44,3 +44,4 @@ def test_a_kubelet_that_cannot_be_read_needs_the_sites_word(tmp_path, config):
     kubelets = [] if config is None else [kubelet(tmp_path, config)]
     assert "set kubelet_grace_s" in kubelet_objection(kubelets, None)
     assert kubelet_objection(kubelets, 0) is None
+    assert kubelet_objection(kubelets, None, has_passed=True) is None

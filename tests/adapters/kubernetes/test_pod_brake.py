@@ -144,6 +144,13 @@ def test_a_node_whose_kubelet_times_saves_slices_only_once_the_site_says_so(node
     eventually(node.stops_its_pod)
 
 
+def test_a_busy_node_stops_slicing_once_its_kubelet_would_cut_a_save_short(node, tmp_path):
+    (tmp_path / "usual/root/config.yaml").write_text("shutdownGracePeriod: 30s", "utf-8")
+    eventually(lambda: node.brake._doubt, 60)
+    node.brake.hold(False, True)
+    assert not node.stops_its_pod()
+
+
 def test_a_login_can_come_from_a_plugin(node):
     words = ["-c", """print('{"status": {"token": "fresh"}}')"""]
     node.write_login({"exec": {"apiVersion": "v1", "command": sys.executable, "args": words}})

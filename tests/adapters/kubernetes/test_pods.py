@@ -1,16 +1,14 @@
 """Which pods are sliced, in step with which, and what their nodes are registered as."""
 
 from bisect import bisect
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.slurm.fakes import EPOCH, FakeCluster, site_with
+from tests.adapters.slurm.fakes import EPOCH, site_with
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
-from wattlease.adapters.kubernetes.starts import PodStarts
 from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
 from wattlease.kube.logins import log_in
 from wattlease.kube.objects import Pod
@@ -62,7 +60,7 @@ class Registrations:
 
     def __call__(self, *pods, after_s=0, unlendable=()):
         facts, now = self._reader.read(list(pods)), EPOCH + after_s
-        self._parts = self._tenants.parts(facts, NODES, unlendable, self._parts, False, now)
+        self._parts = self._tenants.parts(facts, NODES, unlendable, self._parts, (), now)
         return {part.servers[0]: part.spec for part in self._parts}
 
     @property
@@ -243,18 +241,6 @@ def test_a_gang_is_sliced_in_step_however_long_it_takes_to_start_against_its_pro
     assert registrations(*(pod(node, node, **fields) for node in specs), after_s=12) == specs
 
 
-def test_a_pod_that_would_end_its_gangs_slices_is_asked_for_with_its_whole_gang():
-    site = site_of({"namespaces": {"batch": {}}})
-    gated = {"schedulingGates": [{"name": "wattlease/power"}], "activeDeadlineSeconds": 60}
-    pods = [pod(node, node, **owned("Job")) for node in ("g1", "g2")]
-    pods += [pod("lone"), pod("new", "", spec=gated, **owned("Job"))]
-    *placed, new = PodReader(site, kubernetes_settings(site), lambda *_, **__: None).read(pods)
-    cluster = FakeCluster(SimpleNamespace(now=EPOCH))
-    cluster.book(600, 60)
-    PodStarts(site, None, cluster, lambda *_, **__: None).admit([new], placed, NODES, True, EPOCH)
-    assert cluster.asked[-1][0] == 3
-
-
 @pytest.mark.parametrize(
     "peer",
     [
@@ -268,9 +254,9 @@ def test_a_node_is_told_to_leave_a_pod_alone_whose_peer_must_not_wait(peer):
     assert Registrations()(*pods)["g1"].tenants.left_alone == ("batch/Job/x",)
 
 
-def test_a_job_that_can_be_lent_no_time_is_left_alone():
+def test_a_job_that_can_be_lent_no_time_is_neither_sliced_nor_capped():
     specs = Registrations()(pod("lone"), pod(**owned("Job")), unlendable={"batch/Job/x"})
-    assert specs["g1"].tenants.left_alone == ("batch/Job/x",)
+    assert (specs["g1"].pause, specs["g1"].full_speed) == ("never", True)
 
 
 def test_annotations_can_lower_a_weight_and_make_slices_gentler():

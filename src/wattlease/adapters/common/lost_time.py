@@ -161,14 +161,20 @@ class LostTime:
 
     def debt(self, id: str, paid_until: float, now: float) -> Debt | None:
         """What is due now to a job or step that has been paid up to that moment."""
-        lost_s, until = 0.0, paid_until
-        for span in sorted(self._spans.get(id, ())):
-            lost_s += max(span.until - max(span.since, until), 0)
-            until = max(until, span.until)
+        lost_s = self.unpaid_s(id, paid_until, math.inf)
+        until = max([paid_until, *(span.until for span in self._spans.get(id, ()))])
         if paid_until > now or lost_s < 1:  # Notes hold whole seconds.
             return None
         minutes = math.ceil(math.floor(lost_s) / 60)
         return Debt(minutes, math.ceil(until + 60 * minutes - lost_s))
+
+    def unpaid_s(self, id: str, paid_until: float, now: float) -> float:
+        """What a job has lost by now, and has not been lent."""
+        lost_s, until = 0.0, paid_until
+        for span in sorted(self._spans.get(id, ())):
+            lost_s += max(min(span.until, now) - max(span.since, until), 0)
+            until = max(until, span.until)
+        return lost_s
 
     def keep_only(self, paid_until: dict[str, float], now: float) -> None:
         """Forget all but what these jobs have lost since they were last paid."""
@@ -184,7 +190,12 @@ class LostTime:
 
     def add(self, ids: Iterable[str], *spans: HoldSpan) -> None:
         for id in ids:
-            self._spans.setdefault(id, []).extend(spans)
+            own = self._spans.setdefault(id, [])
+            for new in spans:
+                if own and own[-1].since <= new.since <= own[-1].until:
+                    own[-1] = HoldSpan(own[-1].since, max(own[-1].until, new.until))
+                else:
+                    own.append(new)
 
     def _note_slowed(self, affected: list[JobView], capped: Collection[str], last: float) -> None:
         nodes = {*capped, *(node for job in affected for node in job.servers)}

@@ -39,6 +39,10 @@ class Needed(NamedTuple):
         """Another thread may have heard this after the caller's `now`."""
         return any(span.since <= max(now, self.at) for span in self.events)
 
+    def holds(self, now: float) -> bool:
+        """The same, for a reserve too."""
+        return any(span.since <= max(now, self.at) for span in self.spans)
+
 
 class ClusterApi(Protocol):
     """The part of the API client that is used. Each call may raise `ApiError`."""

@@ -61,6 +61,10 @@ class Registry:
         self._emptied: set[str] = set()
         self._reread_at = 0.0
 
+    @property
+    def parts(self) -> Collection[JobPart]:
+        return self._registered.values()
+
     def registered(self) -> Registered:
         parts = [part for part in self._registered.values() if part.spec.pause != "never"]
         sliceable = {server for part in parts for server in part.servers}

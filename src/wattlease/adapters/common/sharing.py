@@ -5,7 +5,7 @@ Servers that a gang spans have the same `external`, so the leader moves them as 
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
@@ -53,33 +53,75 @@ Naming = Callable[[list[Tenant], list[Tenant]], Tenants]
 """Says which of a server's tenants are sliced and which are not, in words that its agent knows."""
 
 
+def pulses_w(site: Site) -> dict[str, float]:
+    """By server: how far a slice raises its power."""
+    by_type = {kind.name: kind.min_cap_w - kind.idle_w for kind in site.server_types}
+    return {server.name: by_type[server.type] for server in site.servers}
+
+
 class SharedServers:
     def __init__(self, site: Site, prefix: str, naming: Naming) -> None:
         self._prefix, self._naming = prefix + SHARED, naming
         self._workloads = WorkloadChooser(site)
         self._type_of = {server.name: server.type for server in site.servers}
-        pulses_w = {kind.name: kind.min_cap_w - kind.idle_w for kind in site.server_types}
-        self._pulse_w = {server.name: pulses_w[server.type] for server in site.servers}
-        self._most_w = ramp_limit.largest_pulse_w(site)
+        self._pulse_w, self._most_w = pulses_w(site), ramp_limit.largest_pulse_w(site)
+        self._most_joined_w = min(self._most_w, ramp_limit.largest_dip_w(site))
 
     def parts(self, tenants: list[Tenant], kept: Mapping[str, JobSpec]) -> list[JobPart]:
         """One for each server of these tenants, who are given oldest first.
 
-        The servers in `kept` must not be thawed, so they keep the unit and the pattern they have.
+        A promise may count on the servers in `kept`, so they keep their unit and pattern. A new
+        tenant then costs no more than its own share, left unsliced, which is what it was granted.
         """
         tenants_on: dict[str, list[Tenant]] = defaultdict(list)
-        servers_of: dict[str, set[str]] = defaultdict(set)
+        members: dict[str, list[tuple[str, Tenant]]] = defaultdict(list)
         for tenant in tenants:
             for server in filter(self._type_of.__contains__, tenant.shares):
                 tenants_on[server].append(tenant)
-                servers_of[tenant.gang].add(server)
-        spanning = {gang: servers for gang, servers in servers_of.items() if len(servers) > 1}
+                members[tenant.gang].append((server, tenant))
+        several = ((gang, {x for x, _ in own}) for gang, own in members.items() if len(own) > 1)
+        spanning = {gang: servers for gang, servers in several if len(servers) > 1}
         whole = {tenant.gang for tenant in tenants if not tenant.sliceable}
         terms = self._terms(tenants_on, spanning, whole, kept)
-        homes = {gang: _home(terms[x] for x in servers) for gang, servers in spanning.items()}
-        homes |= dict.fromkeys(whole)
+        # All of a gang waits for its sliced ranks, so one that is too large would swing as one.
+        whole |= {gang for gang, servers in spanning.items() if not self._fits(servers)}
+        homes: dict[str, str | None] = dict.fromkeys(whole)
+        for gang, own in members.items():
+            if len(own) > 1 and gang not in whole:
+                homes[gang] = self._home(own, terms, kept)
         parts = (self._part(x, here, terms[x], homes) for x, here in tenants_on.items())
         return sorted(filter(None, parts), key=lambda part: (part.spec.external, part.servers))
+
+    def _home(
+        self,
+        members: list[tuple[str, Tenant]],
+        terms: Mapping[str, JobSpec],
+        kept: Mapping[str, JobSpec],
+    ) -> str | None:
+        """The one unit in which a gang is sliced. At two phases it would never run.
+
+        At first it is the unit that has most of its servers. Once it is being sliced, it leaves its
+        unit only for newcomers that give more than would be thawed.
+        """
+        rules = {tenant.rule for _, tenant in members}
+        able = [(at, x) for at, x in members if all(_bears(rule, terms[at]) for rule in rules)]
+        sliced = [(at, x) for at, x in able if at in kept and self._is_named(x, kept[at])]
+        if sliced:
+            able = sliced + [(at, x) for at, x in able if at not in kept]
+        gives: dict[tuple[bool, str], float] = defaultdict(float)
+        for server, tenant in able:
+            spec = terms[server]
+            unit = not (spec.tenants and spec.tenants.in_gang), spec.external or ""
+            gives[unit] += tenant.shares[server] * self._pulse_w[server] if sliced else 1
+        # Of equals, the one that has the oldest rank if it is being sliced, or else the first name.
+        units = list(gives) if sliced else sorted(gives)
+        return max(units, key=gives.__getitem__)[1] if units else None
+
+    def _is_named(self, tenant: Tenant, spec: JobSpec) -> bool:
+        """Whether a pause of a server that is registered so would stop this tenant."""
+        named = spec.tenants or Tenants()
+        is_covered = set(self._naming([tenant], []).sliced) <= set(named.sliced)
+        return is_covered and tenant.gang not in named.left_alone
 
     def _terms(
         self,
@@ -94,12 +136,17 @@ class SharedServers:
             kept_in[spec.external].add(server)
         for name, servers in self._units(tenants_on, spanning).items():
             external = self._prefix + name
-            if external in kept_in and not self._fits(kept_in[external].union(servers)):
+            joined = kept_in[external].union(servers) if external in kept_in else set()
+            if sum(map(self._pulse_w.__getitem__, joined)) > self._most_joined_w:
                 external += "+"  # To join would make a unit that is being sliced too large for it.
             spec = JobSpec("", external=external, tenants=Tenants(in_gang=len(servers) > 1))
             rules = {x.rule for at in servers for x in tenants_on[at] if x.gang not in whole}
             terms.update(dict.fromkeys(servers, _gentlest(spec, rules, self._fits(servers))))
-        return {**terms, **kept}
+        terms.update(kept)
+        for server, here in tenants_on.items():
+            if any(tenant.full_speed for tenant in here):
+                terms[server] = replace(_gentlest(terms[server], set(), False), full_speed=True)
+        return terms
 
     def _units(
         self, tenants_on: Mapping[str, list[Tenant]], spanning: Mapping[str, set[str]]
@@ -131,8 +178,6 @@ class SharedServers:
         workload = self._workloads.choose(self._type_of[server], *{x.rule.workload for x in here})
         if workload is None:
             return None
-        if any(tenant.full_speed for tenant in here):
-            terms = replace(_gentlest(terms, set(), fits=False), full_speed=True)
         sliced: list[Tenant] = []
         others: list[Tenant] = []
         for tenant in here:
@@ -153,13 +198,6 @@ def _teams(server: str, here: list[Tenant]) -> tuple[str, ...]:
     for tenant in here:
         shares[tenant.team] += tenant.shares[server]
     return tuple(sorted(filter(None, shares), key=lambda team: -shares[team]))
-
-
-def _home(terms: Iterable[JobSpec]) -> str | None:
-    """The unit that has most of a gang's servers. At two phases the gang would never run."""
-    sliced = (spec for spec in terms if spec.pause == "slice")
-    counts = Counter((not (x.tenants and x.tenants.in_gang), x.external or "") for x in sliced)
-    return max(sorted(counts), key=counts.__getitem__)[1] if counts else None
 
 
 def _gentlest(spec: JobSpec, rules: set[Rule], fits: bool) -> JobSpec:

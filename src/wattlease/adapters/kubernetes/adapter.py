@@ -1,19 +1,24 @@
 """The Kubernetes adapter, and the active one's pass over both sides."""
 
+from functools import partial
+
 from wattlease.adapters.common.adapter import SeatedAdapter
 from wattlease.adapters.common.faults import Faults
 from wattlease.adapters.common.lost_time import LostTime
-from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.common.ports import ClusterApi, LogPort, Needed
 from wattlease.adapters.common.registry import Registry
 from wattlease.adapters.common.seat import AdapterSeat, SeatNote
-from wattlease.adapters.kubernetes.deadlines import JobDeadlines, TimedJobs
+from wattlease.adapters.kubernetes.deadlines import JobDeadlines, TimedJobs, unlendable_by_nature
 from wattlease.adapters.kubernetes.gate import GateKeeper, PodGate, PodSurvey
+from wattlease.adapters.kubernetes.questions import StartQuestions
+from wattlease.adapters.kubernetes.regrouping import Regrouping
 from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
-from wattlease.adapters.kubernetes.starts import PodStarts, waiting_only_for_us
+from wattlease.adapters.kubernetes.starts import PodStarts
 from wattlease.adapters.kubernetes.tenants import NodeTenants, PodFacts, PodReader, Processors
 from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
-from wattlease.kube.objects import BatchJob, KubeNode, KubeObject, Pod
+from wattlease.kube.objects import BatchJob, CronJob, KubeNode, KubeObject, Pod
 from wattlease.kube.pods import OUR_KEYS, PREFIX
+from wattlease.model.api import NAMED_STARTS_FROM_FORMAT
 from wattlease.model.site import Site
 
 SEAT = f"/apis/coordination.k8s.io/v1/namespaces/{HOME}/leases/adapter"
@@ -41,11 +46,12 @@ class KubeMirrors:
         self.api = api
         self.pods = Mirror(api, "/api/v1/pods", Pod, LIVE_PODS)
         self.jobs = Mirror(api, "/apis/batch/v1/jobs", BatchJob)
+        self.cron_jobs = Mirror(api, "/apis/batch/v1/cronjobs", CronJob)
         self.nodes = Mirror(api, "/api/v1/nodes", KubeNode)
 
     def follow(self) -> None:
         """Raises `SchedulerError` if any cannot be listed now."""
-        for mirror in (self.nodes, self.jobs, self.pods):
+        for mirror in (self.nodes, self.cron_jobs, self.jobs, self.pods):
             mirror.list_again()
             mirror.follow()
 
@@ -94,7 +100,10 @@ class PodPass:
         self._reader = PodReader(site, settings, faults.log)
         self._tenants = NodeTenants(site, settings)
         self._registry = Registry(site, PREFIX, cluster, faults.log)
-        self._starts = PodStarts(site, self._gate, cluster, faults.log)
+        self._regrouping = Regrouping(site, cluster, faults.log)
+        self._may_name_nodes = False
+        """Not until an upgrade is finished."""
+        self._starts = PodStarts(self._gate, cluster, faults.log)
         self._deadlines = JobDeadlines(mirrors.api, lost, faults.log)
 
     @property
@@ -107,45 +116,62 @@ class PodPass:
 
     def step(self, now: float) -> None:
         with self._faults.trying("check_gate", now):
-            self._gate.check_installed()
-            self._gate.lengthen_grace_in(self._settings)
+            self._gate.tell_policies(self._settings, self._gate.check_installed())
         with self._faults.trying("read_kubernetes", now):
             self._follow(now)
 
     def _follow(self, now: float) -> None:
         mirrors, trying, servers = self._mirrors, self._faults.trying, self._site.index_of
         pods = [facts for facts in self._reader.read(mirrors.pods.current()) if not facts.system]
-        ours = (node for node in mirrors.nodes.current() if node.metadata.name in servers)
-        nodes = {node.metadata.name: Processors.of(node.status.allocatable) for node in ours}
+        nodes = {x.metadata.name: x for x in mirrors.nodes.current() if x.metadata.name in servers}
         placed = [facts for facts in pods if facts.pod.spec.node_name in servers]
         unplaced = [facts for facts in pods if not facts.pod.spec.node_name]
         busy = tuple({facts.pod.spec.node_name for facts in placed})
-        waiting = self._survey(unplaced, busy, now)
+        held, waiting = self._survey(unplaced, busy, now)
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
-        timed = TimedJobs(mirrors.jobs.current(), pods, waiting)
-        unlendable = self._lend(timed, busy, needed is not None, now)
-        if needed is None or unlendable is None:
+        jobs = mirrors.jobs.current()
+        ours = [facts for facts in pods if facts.opted_in or facts.pod.spec.node_name in servers]
+        hurried = self._lend(TimedJobs(jobs, ours, waiting), busy, needed is not None, now)
+        if needed is None or hurried is None:
             return
-        holding = needed.holds_for_event(now)
+        hurried |= unlendable_by_nature(ours, jobs, mirrors.cron_jobs.current())
         with trying("register_jobs", now):
-            self._registry.update(
-                lambda known: self._tenants.parts(placed, nodes, unlendable, known, holding, now),
-                now,
-            )
+            sizes = {name: Processors.of(node.status.allocatable) for name, node in nodes.items()}
+            self._register(placed, sizes, hurried, needed, now)
         with trying("admit_pods", now):
-            self._starts.admit(waiting, pods, nodes, bool(needed.spans), now)
+            started = placed + self._starts.granted(unplaced)
+            questions = StartQuestions(self._site, nodes, started, hurried)
+            self._starts.hand_on(held, self._keeper.needs_no_gate, now)
+            self._starts.admit(waiting, unplaced, questions, bool(needed.spans), now)
         self._survey(unplaced, busy, now)  # So that a held pod's grant does not wait for a pass.
+
+    def _register(
+        self,
+        placed: list[PodFacts],
+        sizes: dict[str, Processors],
+        hurried: set[str],
+        needed: Needed,
+        now: float,
+    ) -> None:
+        parts = partial(self._tenants.parts, placed, sizes, hurried)
+        kept = set(self._site.index_of if needed.spans else ())
+        if kept and self._may_name_nodes and self._regrouping.is_due(now):
+            known = self._registry.parts
+            if not needed.holds_for_event(now):  # No stop is measured then.
+                ideal = parts(known, (), now)
+                kept -= self._regrouping.released(known, ideal, needed.holds(now), now)
+        self._registry.update(lambda known: parts(known, kept, now), now)
 
     def _survey(
         self, unplaced: list[PodFacts], busy: tuple[str, ...], now: float
-    ) -> list[PodFacts]:
-        """Tell the gate's keeper how things stand. Gives the pods that need only a grant."""
+    ) -> tuple[list[PodFacts], list[PodFacts]]:
+        """Tell the gate's keeper how things stand. Gives the held pods, and the waiting ones."""
         held = self._starts.held(unplaced, now)
-        waiting = waiting_only_for_us(unplaced, held if self._keeper.is_closed else [])
+        waiting = self._starts.waiting(unplaced, held if self._keeper.is_closed else [], now)
         uids = tuple(facts.pod.metadata.uid for facts in held)
         self._keeper.survey = PodSurvey(now, busy, bool(waiting), uids)
-        return waiting
+        return held, waiting
 
     def _lend(
         self, timed: TimedJobs, busy: tuple[str, ...], has_leader: bool, now: float
@@ -156,8 +182,11 @@ class PodPass:
             if has_leader:
                 unknown = self._registry.unregistered(busy)
                 status = self._lost.ask(self._cluster, PREFIX, borrowers, unknown, now)
+                format = status.versions.format if status.versions else 0
+                self._may_name_nodes = format >= NAMED_STARTS_FROM_FORMAT
         with self._faults.trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, borrowers)
-            return self._deadlines.lend(timed, now)
+            heard = self._keeper.heard  # Accepted events stand, with or without a leader.
+            return self._deadlines.lend(timed, now, heard[1].events if heard else ())
         return None

@@ -1,5 +1,6 @@
 """Lends each Job the time that it loses to us, by raising its `activeDeadlineSeconds`."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -8,18 +9,22 @@ from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S, LostTime
 from wattlease.adapters.common.ports import HoldSpan, LogPort
 from wattlease.adapters.kubernetes.gate import is_gated
 from wattlease.adapters.kubernetes.tenants import PodFacts
-from wattlease.kube.client import KubeApi, KubeRefusalError
-from wattlease.kube.objects import BatchJob
-from wattlease.kube.pods import OUR_KEYS
+from wattlease.kube.client import KubeApi, KubeRefusalError, is_final
+from wattlease.kube.objects import BatchJob, CronJob
+from wattlease.kube.pods import OUR_KEYS, has_bare_deadline
 from wattlease.model.ports import SchedulerError
 
 LENT, PAID_UNTIL = f"{OUR_KEYS}lent-s", f"{OUR_KEYS}paid-until"
 RAISED_TO = f"{OUR_KEYS}raised-to-s"
 """The deadline with the loans in it. Annotations outlive a `kubectl apply`, and deadlines don't."""
+AHEAD = f"{OUR_KEYS}ahead-s"
+"""The part of its loans that is for accepted events, and that the Job has yet to lose."""
+MOST_AHEAD = 4
+"""Times its own deadline. That is enough for the usual slices, however long they last."""
 LOANS_PER_PASS = 200
 RETRY_S = 30.0
 PATIENCE_S = LEAST_OVERTIME_S / 2
-"""A Job whose loans go unanswered lives on its overtime, and is thawed before that runs out."""
+"""A Job whose loans fail lives on its overtime, and is given full speed before that runs out."""
 
 
 class TimedPod(NamedTuple):
@@ -29,17 +34,30 @@ class TimedPod(NamedTuple):
     nodes: tuple[str, ...]
 
 
+def unlendable_by_nature(
+    pods: list[PodFacts], jobs: list[BatchJob], cron_jobs: list[CronJob]
+) -> set[str]:
+    """The gangs that a pod's own deadline would end, or their CronJob's next run."""
+    replacing = {x.metadata.uid for x in cron_jobs if x.spec.concurrency_policy == "Replace"}
+    runs = {x.metadata.uid for x in jobs if replacing and x.owner and x.owner.uid in replacing}
+    return {
+        x.gang
+        for x in pods
+        if has_bare_deadline(x.pod) or (runs and x.pod.owner and x.pod.owner.uid in runs)
+    }
+
+
 class TimedJobs:
     """The Jobs that have a deadline and a live pod."""
 
     def __init__(
         self, jobs: list[BatchJob], pods: list[PodFacts], waiting: Sequence[PodFacts] = ()
     ) -> None:
-        """`waiting` are the pods that need only a grant."""
+        """`pods` are those that we may slow or gate, and `waiting` need only a grant."""
         timed = {job.metadata.uid: job for job in jobs if job.spec.active_deadline_seconds}
         self.pods_of: dict[str, list[PodFacts]] = defaultdict(list)
         for facts in pods if timed else ():
-            if facts.opted_in and (owner := facts.pod.owner) and owner.uid in timed:
+            if (owner := facts.pod.owner) and owner.uid in timed:
                 self.pods_of[owner.uid].append(facts)
         self.jobs = [timed[uid] for uid in self.pods_of]
         kept = [*waiting, *(x for own in self.pods_of.values() for x in own if is_gated(x.pod))]
@@ -55,67 +73,103 @@ class TimedJobs:
                 yield TimedPod(owner.uid if owner else "", facts.gang, (node,))
 
 
+class JobLoan(NamedTuple):
+    by_s: int
+    paid_until: int
+    ahead_s: int
+
+
 class JobDeadlines:
     def __init__(self, api: KubeApi, lost: LostTime, log: LogPort) -> None:
         self._api, self._lost, self._log = api, lost, log
         self._refused_at: dict[str, float] = {}
-        self._unanswered: dict[str, HoldSpan] = {}
-        """By Job: the first and the last of its tries in a row that failed with no refusal."""
+        self._unanswered_at: dict[str, float] = {}
+        """By Job, if its last try failed with no refusal."""
+        self._given_up: set[str] = set()
 
-    def lend(self, timed: TimedJobs, now: float) -> set[str]:
-        """Gives the gangs that must not be sliced, as their deadline has not been seen to move.
+    def lend(self, timed: TimedJobs, now: float, events: Sequence[HoldSpan] = ()) -> set[str]:
+        """Gives the gangs that must not be slowed, as their deadline has not been seen to move.
 
-        A failure may have taken seconds, so it is the pass's last try. Its Job then goes last.
+        Each Job is lent at once all of the accepted `events` that it could meet, so that none of
+        them depends on a later loan. A failure may have taken seconds, so it is the pass's last
+        try. Its Job then goes last.
         """
+        live = timed.pods_of.keys()
         self._refused_at = {x: at for x, at in self._refused_at.items() if now < at + RETRY_S}
-        self._unanswered = {x: it for x, it in self._unanswered.items() if x in timed.pods_of}
-        tried_at = {uid: tries.until for uid, tries in self._unanswered.items()}
-        paid_until, unlendable, room = {}, set[str](), LOANS_PER_PASS
+        tried_at = self._unanswered_at = {
+            x: at for x, at in self._unanswered_at.items() if x in live
+        }
+        self._given_up &= live
+        paid_until, room = {}, LOANS_PER_PASS
         for job in sorted(timed.jobs, key=lambda job: tried_at.get(job.metadata.uid, 0.0)):
             if (uid := job.metadata.uid) in timed.kept_waiting:  # Its deadline runs meanwhile.
                 self._lost.add([uid], HoldSpan(now, now + 1))
             paid_until[uid] = _number(job, PAID_UNTIL)
-            debt = self._lost.debt(uid, paid_until[uid], now)
-            # Kubernetes gives no overtime, so the first loan is one that outlasts a dead adapter.
-            overtime_s = 0 if _number(job, LENT) else round(LEAST_OVERTIME_S)
-            is_short = bool(overtime_s or _taken_back_s(job))
-            if not (debt or is_short):
-                self._unanswered.pop(uid, None)
-            elif room and uid not in self._refused_at:
-                minutes, until = debt or (0, paid_until[uid])
-                if self._raise(job, overtime_s + 60 * minutes, until, now):
-                    paid_until[uid], is_short = until, False
-                room = 0 if uid in self._unanswered else room - 1
-            is_running_out = (
-                uid in self._unanswered and now > self._unanswered[uid].since + PATIENCE_S
-            )
-            if is_short or is_running_out or uid in self._refused_at:
-                unlendable.update(facts.gang for facts in timed.pods_of[uid])
+            loan = self._loan(job, events, now)
+            if loan and room and uid not in self._refused_at:
+                if self._raise(job, loan, now):
+                    paid_until[uid], loan = loan.paid_until, None
+                room = 0 if uid in tried_at else room - 1
+            if loan is None:
+                tried_at.pop(uid, None)
+                self._given_up.discard(uid)
+            elif self._is_running_out(job, bool(events), now):
+                self._given_up.add(uid)
         self._lost.keep_only({uid: float(at) for uid, at in paid_until.items()}, now)
-        return unlendable
+        return {facts.gang for uid in self._given_up for facts in timed.pods_of[uid]}
 
-    def _raise(self, job: BatchJob, by_s: int, paid_until: int, now: float) -> bool:
+    def _loan(self, job: BatchJob, events: Sequence[HoldSpan], now: float) -> JobLoan | None:
+        """What is due now. Time that it has lost comes first out of what it was lent ahead."""
+        paid_until, ahead_s = _number(job, PAID_UNTIL), _number(job, AHEAD)
+        minutes, until = self._lost.debt(job.metadata.uid, paid_until, now) or (0, paid_until)
+        # Kubernetes gives no overtime, so the first loan is one that outlasts a dead adapter.
+        overtime_s = 0 if _number(job, LENT) else round(LEAST_OVERTIME_S)
+        deadline_s = (job.spec.active_deadline_seconds or 0) + _taken_back_s(job)
+        to_come_s = _to_come_s(events, max(now, until), now + deadline_s + overtime_s - ahead_s)
+        most_s = MOST_AHEAD * max(deadline_s - _number(job, LENT), 0)
+        short_s = 60 * minutes + min(to_come_s, most_s) - ahead_s
+        by_s = 60 * math.ceil(max(short_s, 0) / 60)
+        if not (minutes or by_s or overtime_s or _taken_back_s(job)):
+            return None
+        return JobLoan(overtime_s + by_s, until, ahead_s + by_s - 60 * minutes)
+
+    def _is_running_out(self, job: BatchJob, is_counted_on: bool, now: float) -> bool:
+        """For one whose loan has not been made."""
+        uid, ahead_s = job.metadata.uid, _number(job, AHEAD)
+        if not _number(job, LENT) or _taken_back_s(job):
+            return True
+        if uid in self._refused_at and not is_counted_on:
+            return True  # So that no later promise counts on it.
+        return self._lost.unpaid_s(uid, _number(job, PAID_UNTIL), now) > ahead_s + PATIENCE_S
+
+    def _raise(self, job: BatchJob, loan: JobLoan, now: float) -> bool:
         """The notes change with the deadline, so a patch that is sent twice lends only once."""
-        name, namespace = job.metadata.name, job.metadata.namespace
-        deadline_s = (job.spec.active_deadline_seconds or 0) + _taken_back_s(job) + by_s
-        noted = {LENT: _number(job, LENT) + by_s, PAID_UNTIL: paid_until, RAISED_TO: deadline_s}
+        name, namespace, uid = job.metadata.name, job.metadata.namespace, job.metadata.uid
+        deadline_s = (job.spec.active_deadline_seconds or 0) + _taken_back_s(job) + loan.by_s
+        noted = {LENT: _number(job, LENT) + loan.by_s, RAISED_TO: deadline_s}
+        noted |= {PAID_UNTIL: loan.paid_until, AHEAD: loan.ahead_s}
         notes = {key: str(number) for key, number in noted.items()}
         change = {"metadata": {"annotations": notes}, "spec": {"activeDeadlineSeconds": deadline_s}}
-        earlier = self._unanswered.pop(job.metadata.uid, HoldSpan(now, now))
+        self._unanswered_at.pop(uid, None)
         try:
             self._api.patch(f"/apis/batch/v1/namespaces/{namespace}/jobs/{name}", change)
         except SchedulerError as error:
-            status = error.status if isinstance(error, KubeRefusalError) else 500
-            if status == 404:  # It has been deleted, and its deadline with it.
-                return True
-            if status == 429 or status >= 500:  # It has refused nothing for good.
-                self._unanswered[job.metadata.uid] = HoldSpan(earlier.since, now)
-            else:
-                self._refused_at[job.metadata.uid] = now
+            if isinstance(error, KubeRefusalError) and error.status == 404:
+                return True  # It has been deleted, and its deadline with it.
+            (self._refused_at if is_final(error) else self._unanswered_at)[uid] = now
             self._log("cannot_lend", job=f"{namespace}/{name}", why=str(error))
             return False
-        self._log("lent", job=f"{namespace}/{name}", seconds=by_s)
+        self._log("lent", job=f"{namespace}/{name}", seconds=loan.by_s)
         return True
+
+
+def _to_come_s(events: Sequence[HoldSpan], since: float, latest_end: float) -> float:
+    """For how long events could yet slow a Job. Each one that does puts its end off."""
+    total_s = 0.0
+    for event in sorted(events):
+        if event.since < latest_end + total_s:
+            total_s += max(event.until - max(event.since, since), 0)
+    return total_s
 
 
 def _taken_back_s(job: BatchJob) -> int:

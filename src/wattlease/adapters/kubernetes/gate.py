@@ -7,6 +7,7 @@ A pod that already exists cannot be gated. Those that have no node yet are *held
 ConfigMap lists them, and another policy refuses to bind them to a node.
 """
 
+import time
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
 from wattlease.kube.client import KubeApi, KubeRefusalError, Mirror
 from wattlease.kube.objects import ConfigMap, KubeObject, Pod, SchedulingGate
 from wattlease.model.api import Occupied
+from wattlease.model.ports import SchedulerError
 from wattlease.model.slices import LEAST_RUN
 
 GATE = SchedulingGate("wattlease/power")
@@ -24,6 +26,11 @@ LEAST_RUN_KEYS = "least-run."
 HELD_CHARS, MOST_HELD = 13, 50_000
 """A held pod is listed by the start of its uid, so that this many fit in a ConfigMap's megabyte."""
 POLICY_VERSIONS = "v1", "v1beta1"
+POLICIES = {"gate": "mutating", "trial": "mutating", "guard": "validating", "hold": "validating"}
+"""Those without which a pod could start, or end its slices, with no grant."""
+TRIAL_KEY = "wattlease/trial"
+TRIAL_WAITS_S = 0.0, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0
+"""The policies see a change to the ConfigMap within milliseconds, or never."""
 TICK_S = 0.2
 """An acceptance waits for the gate, so the leader is asked this often whether one is waiting."""
 LONGEST_PASS_S = 30.0
@@ -50,17 +57,41 @@ class PodGate:
     def __init__(self, api: KubeApi) -> None:
         self._api = api
 
-    def check_installed(self) -> None:
-        """Raises `SchedulerError` if the policy or its binding is missing."""
-        for kind in ("mutatingadmissionpolicies", "mutatingadmissionpolicybindings"):
-            for version in POLICY_VERSIONS:
-                try:
-                    path = f"/apis/admissionregistration.k8s.io/{version}/{kind}/wattlease-gate"
-                    self._api.get(path, KubeObject)
-                    break
-                except KubeRefusalError as refusal:
-                    if refusal.status != 404 or version == POLICY_VERSIONS[-1]:
-                        raise
+    def check_installed(self) -> str:
+        """Raises `SchedulerError` if a policy or a binding is missing.
+
+        Gives a text that changes whenever one of them is made anew.
+        """
+        found = (
+            self._policy_object(f"{kind}admission{what}/wattlease-{name}")
+            for name, kind in POLICIES.items()
+            for what in ("policies", "policybindings")
+        )
+        return " ".join(each.metadata.uid[:HELD_CHARS] for each in found)
+
+    def _policy_object(self, name: str) -> KubeObject:
+        stable, beta = (f"/apis/admissionregistration.k8s.io/{x}/{name}" for x in POLICY_VERSIONS)
+        try:
+            return self._api.get(stable, KubeObject)
+        except KubeRefusalError as refusal:
+            if refusal.status != 404 or name.startswith("validating"):
+                raise
+        return self._api.get(beta, KubeObject)
+
+    def prove(self) -> None:
+        """Raises `SchedulerError` unless the policies go by the ConfigMap as it is now.
+
+        In a dry run, one of them writes down which version of it they see.
+        """
+        for wait_s in TRIAL_WAITS_S:
+            time.sleep(wait_s)
+            tried = self._api.try_patch(SWITCH, {"metadata": {"labels": {TRIAL_KEY: ""}}}).metadata
+            if tried.labels.get(TRIAL_KEY) == tried.resource_version:
+                return
+        raise SchedulerError(
+            "the admission policies do not follow the ConfigMap wattlease/gate, as happens when"
+            " they are deleted and applied again: restart each API server"
+        )
 
     def read(self) -> GateSetting:
         data = self._api.get(SWITCH, ConfigMap).data
@@ -69,24 +100,29 @@ class PodGate:
     def write(self, setting: GateSetting) -> None:
         self._api.patch(SWITCH, {"data": setting._asdict()})
 
-    def lengthen_grace_in(self, settings: KubernetesSettings) -> None:
-        """Tell the policy for grace periods how deep each namespace's slices go."""
+    def tell_policies(self, settings: KubernetesSettings, installed: str) -> None:
+        """Note which namespaces opt in, and how deep their slices go.
+
+        `installed` is noted only so that new policies have a change to follow in `prove`.
+        """
         wanted = {
             LEAST_RUN_KEYS + name: f"{settings.default.under(rule).least_run or LEAST_RUN}"
             for name, rule in settings.namespaces.items()
             if settings.default.under(rule).pause != "never"
         }
+        wanted |= {"opted-in": " ".join(sorted(settings.namespaces)), "installed": installed}
         data = self._api.get(SWITCH, ConfigMap).data
-        found = {key: value for key, value in data.items() if key.startswith(LEAST_RUN_KEYS)}
+        found = {x: it for x, it in data.items() if x in wanted or x.startswith(LEAST_RUN_KEYS)}
         if found != wanted:
             self._api.patch(SWITCH, {"data": {**dict.fromkeys(found), **wanted}})
 
-    def let_through(self, pod: Pod) -> None:
+    def let_through(self, pod: Pod, only_try: bool = False) -> None:
         """Others' gates stay on it."""
         path = f"/api/v1/namespaces/{pod.metadata.namespace}/pods/{pod.metadata.name}"
         removal = {"name": GATE.name, "$patch": "delete"}
+        patch = self._api.try_patch if only_try else self._api.patch
         try:
-            self._api.patch(path, {"spec": {"schedulingGates": [removal]}})
+            patch(path, {"spec": {"schedulingGates": [removal]}})
         except KubeRefusalError as refusal:
             if refusal.status != 404:
                 raise
@@ -97,8 +133,14 @@ class PodGate:
         pending = Mirror(self._api, "/api/v1/pods", Pod, "status.phase=Pending")
         pending.list_again()
         waiting = list(filter(is_gated, pending.items()))
+        refusals = []
         for pod in waiting:
-            self.let_through(pod)
+            try:
+                self.let_through(pod)
+            except KubeRefusalError as refusal:
+                refusals.append(refusal)
+        if refusals:
+            raise SchedulerError(f"the gate is open, but {len(refusals)} stay at it: {refusals[0]}")
         return len(waiting)
 
 
@@ -122,9 +164,14 @@ class GateKeeper:
         self._namespaces = set(settings.namespaces)
         self._fresh_s = settings.poll_s + LONGEST_PASS_S
         self.is_closed = False
+        self._held: frozenset[str] | None = frozenset()
+        """The pods that the policies were last seen to hold. None: the gate is open."""
         self.survey: PodSurvey | None = None
         self.heard: tuple[float, Needed] | None = None
         """When the leader last answered, and with which holds."""
+
+    def needs_no_gate(self, uid: str) -> bool:
+        return (held := self._held) is None or uid[:HELD_CHARS] in held
 
     def tick(self, now: float) -> None:
         if (survey := self.survey) and now < survey.at + self._fresh_s:
@@ -139,9 +186,13 @@ class GateKeeper:
         self.is_closed = closed = found.namespaces == wanted.namespaces
         if closed and found != wanted:  # First, since this must not wait for a leader.
             self._gate.write(wanted)
+        self._gate.prove()
+        self._held = frozenset(wanted.held.split()) if closed else None
         if self._report(survey, closed, now):
             if not closed:
+                self._held = frozenset()
                 self._gate.write(wanted)
+                self._gate.prove()
                 self._faults.log("gate_closed")
                 self._report(survey, True, now)
         # The leader is told first, so that it never accepts on the word of a gate that has gone.

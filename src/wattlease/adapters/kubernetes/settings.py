@@ -7,7 +7,7 @@ from msgspec import Meta, Struct, field
 
 from wattlease.adapters.common.rules import Rule, Weight, check_workloads
 from wattlease.config.sitefile import section
-from wattlease.kube.pods import GRACE_KEY, OUR_KEYS, PROBE_KEY, START_KEY
+from wattlease.kube.pods import DEADLINE_KEY, GRACE_KEY, OUR_KEYS, PROBE_KEY, START_KEY
 from wattlease.model.site import Site
 
 HOME = "wattlease"
@@ -49,6 +49,6 @@ def read_annotations(annotations: dict[str, str], site: Site) -> Rule:
         key.removeprefix(OUR_KEYS).replace("-", "_"): value
         for key, value in annotations.items()
         if key.startswith(OUR_KEYS)
-        and key not in (f"{OUR_KEYS}gang", GRACE_KEY, PROBE_KEY, START_KEY)
+        and key not in (f"{OUR_KEYS}gang", DEADLINE_KEY, GRACE_KEY, PROBE_KEY, START_KEY)
     }
     return msgspec.convert(ours, Rule, strict=False).checked(site) if ours else Rule()

@@ -1,146 +1,177 @@
 """Lets gated and held pods through, a whole gang at a time, as the leader grants them."""
 
 from collections import defaultdict
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Collection
 
 from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, LogPort
-from wattlease.adapters.common.rules import WorkloadChooser
-from wattlease.adapters.kubernetes.gate import GATE, PodGate, is_gated
-from wattlease.adapters.kubernetes.tenants import PodFacts, Processors
-from wattlease.kube.objects import Pod
-from wattlease.model.api import GRANT_LIFE_S, ReserveStart
-from wattlease.model.site import Site
+from wattlease.adapters.kubernetes.gate import GATE, MOST_HELD, PodGate, is_gated
+from wattlease.adapters.kubernetes.questions import PodShape, StartQuestions
+from wattlease.adapters.kubernetes.tenants import PodFacts
+from wattlease.kube.client import is_final, lacks_a_right
+from wattlease.model.api import GRANT_LIFE_S
+from wattlease.model.ports import SchedulerError
 
 PODS_PER_PASS = 200
-LEAST_SHARE = 0.001
 TO_BIND_S = GRANT_LIFE_S + 2.0
 """A granted pod that has no node by now is held again. The scheduler tries at least every 10 s."""
-
-
-class PodShape(NamedTuple):
-    """Pods of one shape fare alike, so they are asked for together."""
-
-    namespace: str
-    workload: str | None
-    requested: Processors
-    most: Processors
-
-    @classmethod
-    def of(cls, facts: PodFacts) -> "PodShape":
-        return cls(facts.pod.metadata.namespace, facts.rule.workload, facts.requested, facts.most)
+SET_ASIDE_S = 30.0
+"""A pod whose gate could not be taken off is tried again after this long."""
 
 
 class PodStarts:
-    def __init__(self, site: Site, gate: PodGate, cluster: ClusterApi, log: LogPort) -> None:
-        self._site, self._gate, self._cluster, self._log = site, gate, cluster, log
-        self._workloads = WorkloadChooser(site)
+    def __init__(self, gate: PodGate, cluster: ClusterApi, log: LogPort) -> None:
+        self._gate, self._cluster, self._log = gate, cluster, log
         self._batches: dict[frozenset[PodShape], int] = {}
         """How many gangs of these shapes to ask for at once. It doubles with each grant."""
         self._granted_at: dict[str, float] = {}
+        self._refused_at: dict[str, float] = {}
+        """By gang."""
+        self._failed: dict[str, tuple[float, SchedulerError]] = {}
+        """By uid: when the API server last failed to take a pod's gate off, and why."""
+        self._room = 0
+        """How many more pods this pass may change."""
 
     def held(self, unplaced: list[PodFacts], now: float) -> list[PodFacts]:
-        """Those that are past the gate with no grant, and could start whenever a node had room."""
+        """Those that have no grant and are past our gate, or are about to be handed on."""
         self._granted_at = {x: at for x, at in self._granted_at.items() if now < at + TO_BIND_S}
-        loose = (facts for facts in unplaced if facts.opted_in and not is_gated(facts.pod))
-        return [facts for facts in loose if facts.pod.metadata.uid not in self._granted_at]
+        self._failed = {x: self._failed[x] for x in map(_uid, unplaced) if x in self._failed}
+        loose = [facts for facts in unplaced if facts.opted_in and not is_gated(facts.pod)]
+        to_hand_on = list(filter(_has_other_gates_too, unplaced))
+        loose += to_hand_on[: max(MOST_HELD // 2 - len(loose), 0)]
+        return [facts for facts in loose if _uid(facts) not in self._granted_at]
+
+    def granted(self, unplaced: list[PodFacts]) -> list[PodFacts]:
+        return [facts for facts in unplaced if _uid(facts) in self._granted_at]
+
+    def waiting(self, unplaced: list[PodFacts], held: list[PodFacts], now: float) -> list[PodFacts]:
+        """Those that need only a grant. It would lapse with no node free, or at another gate."""
+        refused = [x for x in held if not (x.pod.spec.scheduling_gates or _is_unschedulable(x))]
+        gated = (facts for facts in unplaced if facts.pod.spec.scheduling_gates == (GATE,))
+        return refused + [facts for facts in gated if not self._is_set_aside(facts, now)]
 
     def admit(
         self,
         waiting: list[PodFacts],
-        pods: list[PodFacts],
-        nodes: Mapping[str, Processors],
+        unplaced: list[PodFacts],
+        questions: StartQuestions,
         holding: bool,
         now: float,
     ) -> None:
-        """`waiting` are those of all `pods` that need only a grant, oldest first.
-
-        `holding`: some commitment needs the gate.
-        """
-        queues = _queues(waiting, [x for x in pods if not x.pod.spec.node_name], holding)
-        servers, index_of = self._site.servers, self._site.index_of
-        kinds = {(servers[index_of[name]].type, node) for name, node in nodes.items()}
+        """`waiting` come oldest first. `holding`: some commitment needs the gate."""
+        stuck = [facts for facts in unplaced if holding and _is_unschedulable(facts)]
+        stuck_shapes = set(map(questions.shape, stuck))
+        queues = self._queues(waiting, stuck, questions)
         self._batches = {x: size for x, size in self._batches.items() if x in queues}
         # Each queue that is asked for goes to the back, so that refusals starve no other.
         order = [*(x for x in queues if x not in self._batches), *self._batches]
-        room, refusals = PODS_PER_PASS, 0
+        self._room, refusals = PODS_PER_PASS, 0
         for shapes in order:
-            if room <= 0 or refusals >= REFUSALS_PER_PASS:
-                return
+            if self._room <= 0 or refusals >= REFUSALS_PER_PASS:
+                break
             queue, size = queues[shapes], self._batches.pop(shapes, 1)
-            while queue and room > 0:
-                batch = [facts for gang in queue[:size] for facts in gang]
-                if not self._is_granted(batch + _thawed_by(batch, pods), kinds):
+            size = size if stuck_shapes.isdisjoint(shapes) or not is_gated(queue[0][0].pod) else 1
+            while queue and self._room > 0:
+                if not self._start(queue[:size], questions, now):
                     size, refusals = max(size // 2, 1), refusals + 1
                     break
-                for facts in batch:
-                    self._let_through(facts.pod, now)
-                self._log("let_through", pods=len(batch), first=batch[0].gang)
-                room -= len(batch)
                 queue, size = queue[size:], min(2 * min(size, len(queue)), PODS_PER_PASS)
                 if holding:  # The next pass shows whether the scheduler has found nodes for them.
                     break
             self._batches[shapes] = size
+        if lacking := next((x for _, x in self._failed.values() if lacks_a_right(x)), None):
+            raise SchedulerError(str(lacking))
 
-    def _let_through(self, pod: Pod, now: float) -> None:
-        self._granted_at[pod.metadata.uid] = now
-        if is_gated(pod):
-            self._gate.let_through(pod)
+    def hand_on(self, held: list[PodFacts], is_safe: Callable[[str], bool], now: float) -> None:
+        """Take our gate off pods that have another too, since its owner may wait to be the last.
 
-    def _is_granted(self, pods: list[PodFacts], kinds: set[tuple[str, Processors]]) -> bool:
-        """They are asked for as if each landed on the kind of node where it would draw most."""
-        site, options = self._site, []
-        for shape in set(map(PodShape.of, pods)):
-            for server_type, node in kinds:
-                workload = self._workloads.choose(server_type, shape.workload)
-                if workload and shape.most.gpus <= node.gpus:
-                    share = max(shape.most.share_of(node), LEAST_SHARE)
-                    span_w = (
-                        site.workload_named[workload].busy_w - site.type_named[server_type].idle_w
-                    )
-                    options.append((share * span_w, workload, share))
-        if not options:  # It can only run outside the site.
-            return True
-        _, workload, share = max(options)
-        request = ReserveStart(workload, len(pods), shares=True, server_share=share)
-        return is_granted(request, self._cluster, self._log)
+        `is_safe` says of a uid that the pod is held instead, or that the gate is open.
+        """
+        self._room = PODS_PER_PASS
+        for facts in filter(_has_other_gates_too, held):
+            if self._room > 0 and is_safe(_uid(facts)) and not self._is_set_aside(facts, now):
+                self._ungate([facts], now)
+
+    def _start(self, gangs: list[list[PodFacts]], questions: StartQuestions, now: float) -> bool:
+        """False if the leader refuses. A grant takes room, so none goes to a pod that is stuck."""
+        doubtful = [facts for gang in gangs for facts in gang if _uid(facts) in self._failed]
+        self._ungate(doubtful, now, only_try=True)
+        able = ([facts for facts in gang if _uid(facts) not in self._failed] for gang in gangs)
+        gangs = list(filter(None, able))
+        request = questions.request(gangs)
+        if request and not is_granted(request, self._cluster, self._log):
+            if len(gangs) == 1:
+                self._refused_at[gangs[0][0].gang] = now
+            return False
+        if through := self._ungate([facts for gang in gangs for facts in gang], now):
+            self._granted_at.update(dict.fromkeys(map(_uid, through), now))
+            self._log("let_through", pods=len(through), first=through[0].gang)
+        return True
+
+    def _ungate(self, pods: list[PodFacts], now: float, only_try: bool = False) -> list[PodFacts]:
+        """Gives those that are past our gate. A failure that may have been slow ends the pass."""
+        through = []
+        for number, facts in enumerate(pods):
+            self._room -= 1
+            try:
+                if is_gated(facts.pod):
+                    self._gate.let_through(facts.pod, only_try)
+            except SchedulerError as error:
+                metadata = facts.pod.metadata
+                self._log(
+                    "not_ungated", pod=f"{metadata.namespace}/{metadata.name}", why=str(error)
+                )
+                self._failed[metadata.uid] = now, error
+                if not is_final(error):
+                    peers = (_uid(x) for x in pods[number:] if x.gang == facts.gang)
+                    self._failed.update(dict.fromkeys(peers, (now, error)))
+                    self._room = 0
+                    break
+            else:
+                self._failed.pop(_uid(facts), None)
+                through.append(facts)
+        return through
+
+    def _is_set_aside(self, facts: PodFacts, now: float) -> bool:
+        if (failure := self._failed.get(_uid(facts))) is None:
+            return False
+        return 0 <= now - failure[0] < (SET_ASIDE_S if is_final(failure[1]) else TO_BIND_S)
+
+    def _queues(
+        self, waiting: list[PodFacts], stuck: Collection[PodFacts], questions: StartQuestions
+    ) -> dict[frozenset[PodShape], list[list[PodFacts]]]:
+        """The gangs that are worth asking for, by the shapes of their pods.
+
+        While a granted pod finds no node, others like it would probably find none either, so they
+        wait unless they are of its gang. The fault may be its own, so that ends with its grant.
+        """
+        lately = {questions.shape(x) for x in stuck if _uid(x) in self._granted_at}
+        stuck_gangs = {facts.gang for facts in stuck}
+        stuck_owners = {facts.pod.owner for facts in stuck} - {None}
+        gangs = defaultdict(list)
+        for facts in waiting:
+            gangs[facts.gang].append(facts)
+        self._refused_at = {x: at for x, at in self._refused_at.items() if x in gangs}
+
+        def turn(name: str) -> tuple[float, bool]:
+            pod = gangs[name][0].pod
+            return self._refused_at.get(name, 0.0), is_gated(pod) and pod.owner in stuck_owners
+
+        queues = defaultdict(list)
+        for name in sorted(gangs, key=turn):
+            shapes = frozenset(map(questions.shape, gangs[name]))
+            has_found_a_node = not is_gated(gangs[name][0].pod)
+            if has_found_a_node or name in stuck_gangs or lately.isdisjoint(shapes):
+                queues[shapes].append(gangs[name])
+        return queues
 
 
-def waiting_only_for_us(unplaced: list[PodFacts], held: list[PodFacts]) -> list[PodFacts]:
-    """A grant would lapse unused with no node free, or behind another gate such as Kueue's."""
-    refused = [x for x in held if not (x.pod.spec.scheduling_gates or _is_unschedulable(x))]
-    return refused + [facts for facts in unplaced if facts.pod.spec.scheduling_gates == (GATE,)]
+def _uid(facts: PodFacts) -> str:
+    return facts.pod.metadata.uid
 
 
-def _thawed_by(batch: list[PodFacts], pods: list[PodFacts]) -> list[PodFacts]:
-    """A pod that allows no slices ends those of its whole gang, so the room must be there too."""
-    gangs = {facts.gang for facts in batch if facts.objection}
-    peers = [x for x in pods if x.gang in gangs and x.pod.spec.node_name] if gangs else []
-    never_sliced = {facts.gang for facts in peers if facts.objection}
-    return [facts for facts in peers if facts.gang not in never_sliced]
-
-
-def _queues(
-    waiting: list[PodFacts], unplaced: list[PodFacts], holding: bool
-) -> dict[frozenset[PodShape], list[list[PodFacts]]]:
-    """The gangs that are worth asking for, by the shapes of their pods.
-
-    While a pod finds no node, others like it would find none either. So they stay at the gate,
-    unless they are of its gang.
-    """
-    stuck = [facts for facts in unplaced if holding and _is_unschedulable(facts)]
-    stuck_shapes, stuck_gangs = set(map(PodShape.of, stuck)), {facts.gang for facts in stuck}
-    gangs = defaultdict(list)
-    for facts in waiting:
-        gangs[facts.gang].append(facts)
-    queues = defaultdict(list)
-    for name, gang in gangs.items():
-        shapes = frozenset(map(PodShape.of, gang))
-        has_found_a_node = not is_gated(gang[0].pod)
-        if has_found_a_node or name in stuck_gangs or stuck_shapes.isdisjoint(shapes):
-            queues[shapes].append(gang)
-    return queues
+def _has_other_gates_too(facts: PodFacts) -> bool:
+    return len(facts.pod.spec.scheduling_gates) > 1 and is_gated(facts.pod)
 
 
 def _is_unschedulable(facts: PodFacts) -> bool:

@@ -1,6 +1,7 @@
 """Pods as the tenants of shared servers."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
@@ -22,13 +23,20 @@ CPUS_PART = 0.2
 """Of a GPU server's draw above idle."""
 
 
+def _gpu_part(resource: str) -> float:
+    """How much of a GPU one of this resource is. A MIG device has so many sevenths of one."""
+    if found := re.search(r"/mig-(?:\dc\.)?(\d)g\.", resource):
+        return int(found[1]) / 7
+    return float("gpu" in resource)
+
+
 class Processors(NamedTuple):
     cpus: float
     gpus: float
 
     @classmethod
     def of(cls, resources: Mapping[str, str], cpus_if_unsaid: float = 0.0) -> "Processors":
-        gpus = (quantity(count) for name, count in resources.items() if "gpu" in name)
+        gpus = (part * quantity(x) for name, x in resources.items() if (part := _gpu_part(name)))
         return cls(quantity(resources["cpu"]) if "cpu" in resources else cpus_if_unsaid, sum(gpus))
 
     @classmethod
@@ -90,6 +98,8 @@ class PodReader:
         resources = [container.resources for container, _ in pod.lasting]
         requested = Processors.total(Processors.of(x.requests) for x in resources)
         limited = Processors.total(Processors.of(x.limits, math.inf) for x in resources)
+        if pod.spec.resource_claims:  # They do not show how many of a node's devices they take.
+            limited = Processors(math.inf, math.inf)
         sizes = requested, requested if system else limited
         gang, begun = pods.gang_of(pod), pods.has_begun(pod)
         return PodFacts(pod, gang, rule, system, opted_in, why, begun, *sizes)
@@ -131,26 +141,32 @@ class NodeTenants:
         self,
         placed: list[PodFacts],
         nodes: Mapping[str, Processors],
-        unlendable: Collection[str],
+        hurried: Collection[str],
         registered: Collection[JobPart],
-        holding: bool,
+        kept: Collection[str],
         now: float,
     ) -> list[JobPart]:
-        """`unlendable` gangs have a deadline that cannot be moved. `holding`: thaw nothing."""
+        """`hurried` gangs run against a clock that cannot be put back, and so must not be slowed.
+
+        The nodes in `kept` are thawed only for such a gang that has opted in, and so had a grant.
+        """
         self._note_starting(placed, now)
         sliced = {x: it.spec for it in registered if it.spec.pause == "slice" for x in it.servers}
+        freed = {x for it in registered if it.spec.full_speed for x in it.servers}
         self._willing = {x.pod.metadata.uid for x in placed if x.objection is None}
         tenants = []
         for facts, weight in zip(placed, _weights(placed, nodes), strict=True):
             uid, node, gang = facts.pod.metadata.uid, facts.pod.spec.node_name, facts.gang
-            sliceable = facts.objection is None and gang not in unlendable
+            sliceable = facts.objection is None and gang not in hurried
             is_new = now < self._starting_since.get(uid, -math.inf) + GRANT_LIFE_S
             if sliceable and is_new and node not in sliced:
                 continue  # A stop that was measured now would show nothing. Its grant covers it.
             shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
             team = "" if facts.system else facts.pod.metadata.namespace
-            tenants.append(Tenant(uid, gang, shares, facts.rule, weight, sliceable, team=team))
-        return self._shared.parts(tenants, sliced if holding else {})
+            full_speed = gang in hurried and (facts.opted_in or node not in kept or node in freed)
+            terms = facts.rule, weight, sliceable, full_speed, team
+            tenants.append(Tenant(uid, gang, shares, *terms))
+        return self._shared.parts(tenants, {x: spec for x, spec in sliced.items() if x in kept})
 
     def _note_starting(self, placed: list[PodFacts], now: float) -> None:
         starting = (facts.pod.metadata.uid for facts in placed if not facts.has_begun)
