@@ -12,6 +12,7 @@ Logged, and so read from the ledger:
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
   `MovingLimits`, `StandingLimits`, `LimitDesk`, `LimitRecorder`   standing limits, the limits
                            that they have taken, and their verdicts
+  `Returns`                the events that are over, and whose power is not yet back
   `LoadKeeper.*`, `HallHolds`   the halls that are held, their baselines, each job's load
   `Occupancy`              when jobs lately left servers, whose meters and fans still show them
   `CeilingKeeper`, `Ceilings`   the longest leases and highest grants that servers may hold

@@ -22,6 +22,8 @@ HALL = "\0"
 """Goes before a hall's name, where that stands among events' ids. No id begins so."""
 HELD_BACK = HALL * 2
 """Stands there for what events were holding back in all the halls together."""
+LOAD = HALL * 3
+"""Stands for the site's load, or before a hall's name for that hall's."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,8 @@ class Beneath:
         fired_w, halls_w = sum(shown_w.values()), halls.power_w
         shown_w[HELD_BACK] = max(halls.held_back_w - fired_w, 0.0)
         shown_w |= {HALL + hall: power_w + fired_w for hall, power_w in halls_w.items()}
+        if any(drop.hall is not None for drop in self.drops):
+            shown_w |= {LOAD + (hall or ""): load_w for hall, load_w in halls.loads_w.items()}
         for drop in self.drops:
             owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
             if drop.hall in halls_w and owed > 0:
@@ -74,9 +78,7 @@ class Beneath:
         drops = [drop for drop in self.drops if drop.since <= at < drop.until]
         of_halls = [drop for drop in drops if drop.hall is not None]
         if of_site := [drop for drop in drops if drop.hall is None]:
-            # A target may be stacked on this very firing, or on a drop that has ended.
-            sold_w, halls_w = together_w(drops), together_w(of_halls)
-            sold_to_w = min(max(x.from_w - sold_w, x.owed_w - halls_w) for x in of_site)
+            sold_to_w = min(_sold_to_w(drop, of_site, of_halls, shown_w) for drop in of_site)
             return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
         lacking_w = 0.0
         for hall in sorted({drop.hall or "" for drop in of_halls}):
@@ -87,6 +89,24 @@ class Beneath:
         # What one hall gave in the baseline is free for another's drop, once its own has ended.
         beyond_w = max(together_w(of_halls) - shown_w.get(HELD_BACK, 0.0), 0.0)
         return baseline_w - unshown_w - min(lacking_w, beyond_w)
+
+
+def _sold_to_w(
+    drop: SoldDrop, of_site: list[SoldDrop], of_halls: list[SoldDrop], shown_w: dict[str, float]
+) -> float:
+    """Where all these drops leave the site, counted from the load of one of the site's own.
+
+    A hall gives part of its drop by the jobs that have ended in it. Those that ended before the
+    site's drop was sold are already missing from that one's load.
+    """
+
+    def ended_w(its: SoldDrop) -> float:
+        return max(its.from_w - shown_w.get(LOAD + (its.hall or ""), its.from_w), 0.0)
+
+    all_w = sum({x.hall: ended_w(x) for x in sorted(of_halls, key=ended_w)}.values())
+    earlier = 1 - ended_w(drop) / all_w if all_w > ended_w(drop) else 0.0
+    rest = [x._replace(drop_w=max(x.drop_w - earlier * ended_w(x), 0.0)) for x in of_halls]
+    return max(drop.from_w - together_w([*of_site, *rest]), drop.owed_w - together_w(rest))
 
 
 def _mean_owed_w(reserve: ReserveRecord, at: datetime) -> float:

@@ -99,9 +99,9 @@ class Baselines:
             return self.power_w(snapshot, scope)
         return mean.power_w - self._fall_w(snapshot, scope, mean)
 
-    def unheld_w(self, snapshot: SiteSnapshot) -> float:
-        """What the site's present jobs would draw under no limit, by the table of loads."""
-        return self._servers_load_w(snapshot, WHOLE_SITE) + snapshot.overhead_w
+    def unheld_w(self, snapshot: SiteSnapshot, scope: int = WHOLE_SITE) -> float:
+        """What its present jobs would draw under no limit, by the table of loads."""
+        return self._servers_load_w(snapshot, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
 
     def _servers_load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         return float(self.loads.by_scope_w(snapshot, self.history.held)[scope])

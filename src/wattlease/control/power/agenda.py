@@ -113,6 +113,7 @@ class Agenda:
         parking |= dict.fromkeys(self._acting, self.now)
         floors = (x.under_load(self.floor_cache, self.standby.load_w) for x in self._band_layers)
         others = self.footprints.of([*self.limits, *floors], parking)
+        others += map(self.footprints.rest_of, self.standby.returning)
         return rooms(self.standby, self.footprints, others, until)
 
     @cached_property

@@ -14,6 +14,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S, Limit, lead_s
+from wattlease.control.load.table import WARM_UP_S
 from wattlease.control.power.depths import Depths
 from wattlease.control.power.slots import Interval, merged
 from wattlease.control.servers.maintenance import aftermath_s
@@ -41,6 +42,15 @@ class Footprint(NamedTuple):
     """The most that it takes at the site's meter, from today's load."""
 
 
+class Returning(NamedTuple):
+    """A target that is over, while its scope comes back."""
+
+    limit: Limit
+    back_to_w: float
+    """What the scope has been seen to draw since, over the length of a baseline."""
+    has_parked: bool
+
+
 class Footprints:
     """Works footprints out for one state of the site."""
 
@@ -55,6 +65,13 @@ class Footprints:
         """`parking` has the events for which jobs leave their servers, and from when they may."""
         found = [self._alone(limit, parking) for limit in limits if limit.lowers]
         return self._with_glides(found) if self.glides else found
+
+    def rest_of(self, returning: Returning) -> Footprint:
+        limit, back_to_w, has_parked = returning
+        level_w = max(self.depths.level_w(limit), back_to_w)
+        until = limit.end + self.return_s + self.unparking_s * has_parked
+        taken_w = self.depths.taken_w(limit.scope, level_w)
+        return Footprint(limit, limit.end, limit.end, until, level_w, taken_w)
 
     def to_come_w(self, footprint: Footprint, times: Floats) -> Floats | float:
         """How much of its fall has surely not been made at each of these times."""
@@ -71,17 +88,22 @@ class Footprints:
         """
         return max(ceil(self._floor_cache.ramp_times_s[1]) + BASELINE_S, RECOVERY_S)
 
-    @cached_property
+    @property
     def unparking_s(self) -> float:
-        """What parked jobs need before that: their servers boot, and their states are read back."""
+        """What parked jobs need before that: they are launched again, and then load their input."""
+        return self.relaunching_s + WARM_UP_S
+
+    @cached_property
+    def relaunching_s(self) -> float:
+        """Their servers boot, and their states are read back."""
         inventory = self._snapshot.inventory
         boot_s = self._site.power_off_s + float(inventory.boot_s.max(initial=0))
         return boot_s * inventory.may_sleep + self._transfer_s
 
     @property
     def moving_s(self) -> float:
-        """What moved jobs need before that: their states are written, and read back."""
-        return 2 * self._transfer_s
+        """What moved jobs need before that: they are saved, restored, and load their input."""
+        return 2 * self._transfer_s + WARM_UP_S
 
     @cached_property
     def _transfer_s(self) -> float:

@@ -1,0 +1,66 @@
+"""Targets that are over, though their load is not yet back, and so is still lacking to reserves."""
+
+from wattlease.control.arrays import LONG_AGO
+from wattlease.control.limits import BASELINE_S, Limit
+from wattlease.control.metering.history import History
+from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.footprints import Returning
+from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.records import EventRecord
+from wattlease.ledger.state import Ledger
+from wattlease.model.timing import LeaseTime
+
+
+class Returns:
+    """An event stays open in the log until its power is back, so every leader knows of these."""
+
+    def __init__(self, ledger: Ledger, history: History, commitments: Commitments) -> None:
+        self._ledger, self._history, self._commitments = ledger, history, commitments
+        self._version = -1
+        self._ended: dict[str, Limit] = {}
+        self._known: dict[str, tuple[Returning, LeaseTime]] = {}
+        """By event, with the last time at which it was open."""
+
+    def at(self, snapshot: SiteSnapshot) -> tuple[Returning, ...]:
+        now, events = snapshot.now, self._ledger.open_events
+        if self._version != self._commitments.version and self._history.held.any():
+            self._version = self._commitments.version
+            ended = (self._last_ended(event, snapshot) for event in events.values())
+            self._ended = {limit.id: limit for limit in ended if limit}
+        for name in (name for name in self._ended if name in events):
+            limit, (before, _) = self._ended[name], self._known.get(name, (None, LONG_AGO))
+            back_to_w = self._lowest_lately_w(limit, snapshot)
+            if before and abs(before.limit.end - limit.end) < 1:
+                # Whatever lowers its scope again has a footprint of its own.
+                back_to_w = max(back_to_w, before.back_to_w)
+            self._known[name] = Returning(limit, back_to_w, bool(events[name].departures)), now
+        self._known = {x: its for x, its in self._known.items() if now < its[1] + BASELINE_S}
+        return tuple(returning for returning, _ in self._known.values())
+
+    def _last_ended(self, event: EventRecord, snapshot: SiteSnapshot) -> Limit | None:
+        """Its deepest target, if it has been eased, cancelled or run to its end."""
+        clock, now = self._commitments.clock, snapshot.now
+        if event.target_w is None or event.reserve:
+            return None
+        if not event.has_trace and event.start > min(event.end, clock.calendar(now)):
+            return None  # Nothing was done for it.
+        ends = map(clock.lease_time, (event.end, *(step.until for step in event.steps)))
+        if (end := max((at for at in ends if at <= now), default=None)) is None:
+            return None
+        inventory, request = snapshot.inventory, event.request
+        levels_w = event.deepest_w, event.baseline_w
+        rack_hall = inventory.scope(request.hall) if request.rack else None
+        terms = request.id, event.revision, inventory.scope_of(request), *levels_w, end, end, end
+        return Limit(*terms, ordered_w=event.pursued_w, rack_hall=rack_hall)
+
+    def _lowest_lately_w(self, limit: Limit, snapshot: SiteSnapshot) -> float:
+        """No baseline from now on is lower, unless something else lowers it."""
+        if limit.rack_hall is not None:
+            return 0.0  # No rack's past is kept.
+        scope = limit.scope
+        now_w = snapshot.inventory.total(snapshot.estimate_w, scope)
+        now_w += snapshot.overhead_w * (scope == WHOLE_SITE)
+        seconds = self._history.recent(round(BASELINE_S))
+        mean_w = sum(x.power_w[scope] for x in seconds) / len(seconds) if seconds else now_w
+        return min(now_w, mean_w)
