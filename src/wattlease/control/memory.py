@@ -50,7 +50,7 @@ At its worst:
   `SleepManager`           a server that is waking may still get an order to shut down
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
-  `Governor`               prices, and the credit or debt of a window's mean so far
+  `Governor`               prices, and the credit of a window's mean. A debt is rebuilt
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the log allows

@@ -185,11 +185,17 @@ class SiteContact:
         return opens_s - most_s <= since_s + SLIP_S and closes_s - least_s >= until_s - SLIP_S
 
     def safe_w(self, event: str, hold: ShareHold) -> float:
-        """As in `ShareHold`. Once a site has shed, no loss of controllers can raise its power."""
+        """As in `ShareHold`, with any servers that the site has added since.
+
+        Once a site has shed, no loss of controllers can raise its power.
+        """
         outlook = self.outlook
         reached = outlook and outlook.calendar_s > hold.due_s and outlook.power_w <= hold.limit_w
         confirmed = self.holds(event, hold) and self.shares[event].held[hold.id]
-        return 0.0 if reached or confirmed else hold.safe_w
+        if reached or confirmed or not hold.safe_w:
+            return 0.0
+        has_grown = outlook and outlook.terms.safe_w > hold.safe_w * (1 + BASELINE_ERROR)
+        return self.terms.safe_w if has_grown else hold.safe_w
 
     def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
         if self._quote:

@@ -252,6 +252,18 @@ def test_a_corrupt_copy_is_replaced_once_repairs_stop_yielding():
     assert (world.least_copies(), len(world.fetches)) == (2, 1)
 
 
+def test_no_repair_begins_that_promised_parking_would_have_to_wait_for():
+    world = busy_world()
+    job = world.state.jobs[1]
+    job.spec, world.needed_at = replace(job.spec, checkpoint_gb=1e5), world.now + 20
+    world.corrupt(job.checkpoint.shards[0].stores[0], world.key(job))
+    world.run(3)
+    assert not world.fetches
+    world.needed_at = world.now + 1e6
+    world.run(2)
+    assert world.copy_manager.copies(job) == 2
+
+
 def test_a_restart_copies_nothing_and_a_long_silence_rehomes():
     world = busy_world()
     world.down.add("s0")

@@ -33,7 +33,7 @@ class World:
         self.state = State()
         self.now = 0.0
         self.loss = self.repeat = self.delay_s = 0.0
-        self.yielding = False
+        self.yielding, self.needed_at = False, float("inf")
         self.down = set()
         self.fetches = []
         self.to_stores = []
@@ -70,7 +70,7 @@ class World:
     def run(self, seconds):
         for _ in range(round(seconds / STEP_S)):
             if self._steps % 5 == 0:
-                self.copy_manager.tick(self.now, self.yielding)
+                self.copy_manager.tick(self.now, self.yielding, self.needed_at)
             self._steps += 1
             self.now += STEP_S
             pending, self._pending = self._pending, []

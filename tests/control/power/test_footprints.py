@@ -213,10 +213,12 @@ def test_no_smoothing_is_applied_that_would_take_a_reserves_load():
     assert_delivers(live, "r")
 
 
-def test_a_reserve_that_is_booked_while_servers_are_off_counts_them_as_on():
+def test_a_reserve_that_is_booked_while_servers_are_off_counts_them_as_on(monkeypatch):
     live = LiveSite(jobs=(JobGroup("work", 20, checkpoint_gb=1, pause="step", pause_s=3),))
     wait_until(live, live.event("event", 10, 10, 60, limit_mw=0.013).due, -4)
     assert live.status().jobs["parked"] > 10
+    assert book(live, "loading?", 99, from_s=170, deadline_s=2).feasible_mw == 0
+    monkeypatch.setattr("wattlease.control.power.footprints.WARM_UP_S", 0.0)  # As for these jobs.
     take_offer(live, "r", from_s=170, deadline_s=2)
     live.wait(175)
     assert_delivers(live, "r")

@@ -99,7 +99,12 @@ class CopyManager:
         if link := self._links.get(peer):
             link.closed()
 
-    def tick(self, now: float, yielding: bool) -> None:
+    def repairing_s(self, now: float) -> float:
+        """For how much longer the repairs that have begun may keep a store busy."""
+        return self._repairs.busy_s(now)
+
+    def tick(self, now: float, yielding: bool, needed_at: float = inf) -> None:
+        """No repair begins while `yielding`, nor one that would go on past `needed_at`."""
         self._index(now)
         for job in self._facts.claims.expire(now):
             self._tell(job)
@@ -111,7 +116,7 @@ class CopyManager:
         for link in self._stores:
             live = link.heard_within(LIVE_S, now)
             self._ask(link, link.news(self._budget, now) if live else link.probe(), now)
-        self._repairs.tick(now, yielding)
+        self._repairs.tick(now, -inf if yielding else needed_at)
 
     def changed(self, job: JobRecord, now: float) -> None:
         self._census.index(job.number)

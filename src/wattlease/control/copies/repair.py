@@ -6,6 +6,7 @@ at the whole site's bandwidth.
 
 from collections import deque
 from collections.abc import Callable, Iterable
+from math import inf
 from random import Random
 
 from msgspec import Struct
@@ -38,6 +39,8 @@ class _Attempt(Struct):
     due_at: float
     """When to repeat the order or, once the copy is made, the relocation."""
     began: float
+    ends_at: float
+    """By the store's rated bandwidth."""
 
     def overdue(self, now: float) -> bool:
         patience_s = PATIENCE_S + self.order.size / SLOWEST_BYTES_PER_S
@@ -67,7 +70,7 @@ class Repairs:
         self._send = send
         self._relocate = relocate
         self._rng = rng
-        self._yielding = False
+        self._needed_at = inf
         self._load: dict[str, int] = {}
         self._wanted: set[ShardKey] = set()
         self._queue: deque[ShardKey] = deque()
@@ -83,8 +86,13 @@ class Repairs:
                 self._wanted.add(key)
                 self._queue.append(key)
 
-    def tick(self, now: float, yielding: bool) -> None:
-        self._yielding = yielding
+    def busy_s(self, now: float) -> float:
+        """Parking has slack for the short fetches, so only the others count."""
+        long = (x for x in self._fetching.values() if x.ends_at - x.began > QUEUED_S)
+        return max((attempt.ends_at - now for attempt in long), default=0.0)
+
+    def tick(self, now: float, needed_at: float) -> None:
+        self._needed_at = needed_at
         for _ in range(LOOKS_PER_TICK):
             if not self._resting or self._resting[0][0] > now:
                 break
@@ -150,7 +158,9 @@ class Repairs:
             if shard is None:
                 self._wanted.discard(key)
                 self._failed.pop(key, None)
-            elif self._yielding or not self._order(key, shard, live, now):
+            elif now + self._fetch_s(key) > self._needed_at or not self._order(
+                key, shard, live, now
+            ):
                 self._queue.append(key)
 
     def _order(self, key: ShardKey, shard: Shard, live: list[StoreLink], now: float) -> bool:
@@ -164,7 +174,8 @@ class Repairs:
         others = [link.name for link in live if link is not target]
         sources = tuple(sorted(others, key=lambda name: name not in holders))
         order = FetchShard(key, shard.size, shard.digest, sources)
-        self._fetching[key] = _Attempt(order, target, target.boot, now + RESEND_S, now)
+        times = now + RESEND_S, now, now + self._fetch_s(key)
+        self._fetching[key] = _Attempt(order, target, target.boot, *times)
         self._load[target.name] = self._load.get(target.name, 0) + 1
         self._send(target.name, order)
         return True

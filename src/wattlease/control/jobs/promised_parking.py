@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from wattlease.control.arrays import NEVER
 from wattlease.control.jobs.departures import DepartureQueue
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.commitments import Commitments
@@ -21,6 +22,8 @@ class PromisedParking:
         self.sleepy, self.spared, self.next_up = np.zeros((3, servers), bool)
         self.owed = np.zeros(servers, bool)
         """Those of the sleepy for which an event's deadline or target cannot wait."""
+        self.needs_storage_at = NEVER
+        """When the next parking would be late, if something else still had the storage."""
 
     def spare(self, agenda: Agenda) -> None:
         """Keep running the jobs that will have to be parked before they could all resume."""
@@ -40,10 +43,13 @@ class PromisedParking:
 
     def rest(self) -> None:
         self.sleepy[:] = self.owed[:] = self.next_up[:] = False
+        self.needs_storage_at = NEVER
 
     def tick(self, agenda: Agenda, queue: DepartureQueue) -> None:
         snapshot, now = agenda.floor_cache.snapshot, agenda.now
         self.spare(agenda)
+        latest = (slot.since for slot in agenda.slots if slot.need.count and now < slot.since)
+        self.needs_storage_at = min(latest, default=NEVER)
         for slot in agenda.slots if snapshot.inventory.may_sleep else ():
             limit = slot.need.limit
             acting = limit.id in self._commitments.acting

@@ -47,7 +47,7 @@ class ParkingNeeds(NamedTuple):
 
 
 class Carried(NamedTuple):
-    """What one round of planning hands to the next. A new leader starts without any of it."""
+    """What one round of planning hands to the next. A new leader starts with only the debts."""
 
     at: LeaseTime
     credits_j: Mapping[LimitId, float]

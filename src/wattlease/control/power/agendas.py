@@ -40,11 +40,12 @@ class AgendaSource:
         version, agenda = self._agenda or (-1, None)
         if not agenda or agenda.floor_cache is not floor_cache or version != commitments.version:
             acting = frozenset(commitments.acting)
+            repairing_s = self.copy_manager.repairing_s(snapshot.now)
             agenda = Agenda(
                 floor_cache,
                 commitments.limits,
                 acting,
-                _storage_busy_s(snapshot),
+                max(_storage_busy_s(snapshot), repairing_s),
                 commitments.standby,
             )
             self._agenda = commitments.version, agenda

@@ -1,0 +1,18 @@
+"""A window's mean is kept, though its excess came under an earlier leader."""
+
+from tests.control.live import LiveSite
+from tests.control.power.test_footprints import wait_until
+from wattlease_lab.scenario.schema import JobGroup
+
+
+def test_a_new_leader_makes_up_the_energy_that_its_window_is_over():
+    live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),))
+    event, physics = live.event("e", 10, 80, drop_mw=0.003), live.cluster.plant.physics
+    wait_until(live, event.due)
+    for _ in range(50):  # Other software keeps lifting the caps.
+        for server in range(8):
+            physics.reset(server)
+        live.wait(0.2)
+    live.cluster.leader().kill()
+    wait_until(live, event.end)
+    assert live.window_mw(event.due, event.end).mean() <= event.target_mw
