@@ -5,7 +5,7 @@ that the other programmes are owed, together, at any moment of its window.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
@@ -93,6 +93,14 @@ def sold_drops(event: EventRecord) -> list[SoldDrop]:
     return drops
 
 
+def _to_stack_on(event: EventRecord) -> Iterator[SoldDrop]:
+    """The newest terms for the whole window, and earlier ones for as long as they still apply."""
+    if drop_w := sold_w(event):
+        yield SoldDrop.of(event, *_window(event), event.owed_w, drop_w)
+    if event.steps and not event.reserve:
+        yield from (drop for drop in sold_drops(event) if drop.drop_w > drop_w)
+
+
 class OtherProgrammes:
     """The drops that have been sold outside one request's programme, on any of its servers."""
 
@@ -101,13 +109,13 @@ class OtherProgrammes:
         # A request that names no programme keeps its plain target. A firing goes on top of it.
         shared = {own, FIRINGS} if own == UNNAMED else {own}
         self._drops = [
-            SoldDrop.of(event, *_window(event), event.owed_w, drop_w)
+            drop
             for event in events
             if programme_of(event) not in shared
             and event.target_w is not None
             and not (request.rack or event.request.rack)
             and (request.hall is None or event.request.hall in (None, request.hall))
-            and (drop_w := sold_w(event))
+            for drop in _to_stack_on(event)
         ]
 
     def most_w(self, since: datetime, until: datetime) -> float:

@@ -73,20 +73,34 @@ class Beneath:
         unshown_w = sum(max(w - shown_w.get(name, 0.0), 0.0) for name, w in fired_w.items())
         drops = [drop for drop in self.drops if drop.since <= at < drop.until]
         of_halls = [drop for drop in drops if drop.hall is not None]
-        if of_site := [drop for drop in drops if drop.hall is None]:
-            # A target may be stacked on this very firing, or on a drop that has ended.
-            sold_w, halls_w = together_w(drops), together_w(of_halls)
-            sold_to_w = min(max(x.from_w - sold_w, x.owed_w - halls_w) for x in of_site)
-            return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
-        lacking_w = 0.0
-        for hall in sorted({drop.hall or "" for drop in of_halls}):
-            its = [drop for drop in of_halls if drop.hall == hall]
-            # A firing that has no figure for the hall is taken to show all of its drop.
-            seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + hall, 0.0)
-            lacking_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
+        halls_w, lacking_w = together_w(of_halls), _lacking_w(of_halls, shown_w)
         # What one hall gave in the baseline is free for another's drop, once its own has ended.
-        beyond_w = max(together_w(of_halls) - shown_w.get(HELD_BACK, 0.0), 0.0)
-        return baseline_w - unshown_w - min(lacking_w, beyond_w)
+        beyond_w = max(halls_w - shown_w.get(HELD_BACK, 0.0), 0.0)
+        if not (of_site := [drop for drop in drops if drop.hall is None]):
+            return baseline_w - unshown_w - min(lacking_w, beyond_w)
+        # Load that has ended has met this much of the halls' drops, and the free load lacks it.
+        ended_w = max(beyond_w - lacking_w, 0.0) * (HELD_BACK in shown_w)
+        sold_w, free_w = together_w(drops), baseline_w + shown_w.get(HELD_BACK, 0.0)
+        left_w = max(sold_w - ended_w, together_w(of_site))
+        # A target may be stacked on this very firing, or on a drop that has ended.
+        sold_to_w = min(
+            max(
+                x.from_w - sold_w, x.owed_w - halls_w, min(min(x.from_w, free_w) - left_w, x.owed_w)
+            )
+            for x in of_site
+        )
+        return min(baseline_w - unshown_w, sold_to_w - sum(fired_w.values()))
+
+
+def _lacking_w(of_halls: list[SoldDrop], shown_w: dict[str, float]) -> float:
+    """What halls owe beyond all that a baseline shows them to have given."""
+    lacking_w = 0.0
+    for hall in sorted({drop.hall or "" for drop in of_halls}):
+        its = [drop for drop in of_halls if drop.hall == hall]
+        # A firing that has no figure for the hall is taken to show all of its drop.
+        seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + hall, 0.0)
+        lacking_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
+    return lacking_w
 
 
 def _mean_owed_w(reserve: ReserveRecord, at: datetime) -> float:
