@@ -339,7 +339,7 @@ class JobBook:
         phase_s: float,
         record: entries.Record,
     ) -> None:
-        job.saves_fail = False
+        job.saves_fail, job.slice_terms = False, None
         job.token, job.servers, job.sessions, job.phase_s = token, servers, sessions, phase_s
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = record.at, record.at, None, 0.0
         job.left_s, job.left_at_s = job.spec.time_limit_s, None

@@ -35,6 +35,10 @@ def stop_kind(server_type: str, workload: str, sliced: bool) -> str:
     return f"{'slice' if sliced else 'freeze'} {server_type} {workload}"
 
 
+def workload_of(kind: str) -> str:
+    return kind.split(" ", 2)[-1]
+
+
 class Measurable(Protocol):
     stop: StopMeasure | None
 

@@ -258,9 +258,10 @@ class InstanceReconciler:
                 return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        pattern = pattern_of(job.spec, job.phase_s, site.ratings)
+        then = self.allocations.began_under(job)
+        pattern = pattern_of(job.spec, job.phase_s, then.ratings)
         start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
-        if pattern and not has_slices(self.allocations.parts_of(job.spec), site):
+        if pattern and not has_slices(self.allocations.parts_of(job.spec), then):
             start = replace(start, pattern=None, sliceable=False)
         if (saved := job.checkpoint) is None:
             return start

@@ -182,7 +182,7 @@ class StopProber:
 
     def _log(self) -> None:
         if self not in self._decisions:
-            self._decisions.decide(self, StopsMeasured(self._found))
+            self._decisions.decide(self, StopsMeasured(self._found, self._allocations.terms.stops))
             if self in self._decisions:
                 self._found = {}
 

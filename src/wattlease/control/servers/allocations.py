@@ -9,11 +9,19 @@ from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
 from wattlease.control.servers.phases import Phases
-from wattlease.control.servers.traits import Traits, can_pause_together, traits_of
+from wattlease.control.servers.traits import (
+    Traits,
+    as_it_was,
+    can_pause_together,
+    has_slices,
+    traits_of,
+)
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.teams import terms_of
+from wattlease.model.job_terms import JobTerms
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
+from wattlease.model.site import Site
 
 SERVERS_A_JOB = 20
 """To lay out this many servers of a gang takes as long as one more job."""
@@ -36,6 +44,7 @@ class Allocations(JobColumns):
         """Unless `at_once`, the jobs are left for `read_on`."""
         super().__init__(inventory)
         self.ledger = ledger
+        self.terms = JobTerms.at(inventory.site)
         self.phases = Phases(inventory.site)
         self.waiting: dict[int, JobRecord] = {}
         self.adopting: dict[int, JobRecord] = {}
@@ -80,6 +89,16 @@ class Allocations(JobColumns):
 
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
+
+    def began_under(self, job: JobRecord) -> Site:
+        """The site by which its instance's slices go, whatever has been changed since."""
+        name = job.spec.workload
+        now = self.terms.slices[name]
+        then = job.slice_terms or self.ledger.terms.slices.get(name, now)
+        return as_it_was(self.inventory.site, now, then)
+
+    def voids_stop(self, workload: str) -> bool:
+        return self.terms.voids_stop(workload, self.ledger.terms.stops)
 
     def traits_on(self, server: int) -> Traits:
         """Those of the job there, as if no server were in shadow."""
@@ -140,7 +159,7 @@ class Allocations(JobColumns):
             self._vacate(job)
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
-        if job.stop is not None:
+        if job.stop is not None and not self.voids_stop(job.spec.workload):
             self._own_stop[:, servers[0]] = job.stop.values
         if job.spec.tenants:
             self._follow_tenants(job.spec.tenants, servers[0])
@@ -229,7 +248,8 @@ class Allocations(JobColumns):
         self.unparked[at] = job.why == "parked"
         self.workload[at] = workload
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
-        self._traits[servers[0]] = tuple(traits_of(spec, inventory.site))
+        then = self.began_under(job)
+        self._traits[servers[0]] = tuple(traits_of(spec, inventory.site, began_under=then))
         self._traits["weight"][servers[0]] = self.weight_of(job)
         if inventory.site.control is not None:
             self.left_alone[at] = inventory.shadow[at].any()
@@ -255,7 +275,17 @@ class Allocations(JobColumns):
             if kind not in unit_heads:
                 unit_heads[kind] = head
                 traits["pausable"][head] = together and traits_of(part, site).pausable
+            if not self._has_slices(number, parts.values()):
+                traits["pausable"][unit_heads[kind]] = False
             self._unit_head[head] = unit_heads[kind]
+
+    def _has_slices(self, number: int, parts: Collection[JobSpec]) -> bool:
+        """False if, under an earlier site file, its servers were told never to slice it."""
+        job = self.ledger.state.jobs.get(number)
+        if job is None or job.spec.pause != "slice" or job.spec.workload not in self.terms.slices:
+            return True
+        then = self.began_under(job)
+        return then is self.inventory.site or has_slices(parts, then)
 
     def _vacate(self, job: JobRecord) -> None:
         self.phases.remove(job.number)

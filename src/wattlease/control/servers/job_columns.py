@@ -76,6 +76,10 @@ class JobColumns:
         """All the placed parts of this part's job. Most jobs have only the one."""
         return list(self._parts.get(spec.external or "", {}).values()) or [spec]
 
+    def voids_stop(self, workload: str) -> bool:
+        """Whether the log's stops of a workload were measured against other ratings than these."""
+        return False
+
 
 class FrozenAllocations(JobColumns, TraitColumns):
     """The columns at one moment, with the load that belongs to no job of the ledger's.
@@ -129,7 +133,9 @@ class FrozenAllocations(JobColumns, TraitColumns):
         heads = self.units.parts.heads
         sliced = self.units.duty[self.units.of_part] > 0
         stops = StopProfiles(self.inventory.site, sliced, live._own_stop[:, heads])
-        stops.inherit(state, self.number[heads], self.workload[heads], sliced)
+        names = self.inventory.workload_index
+        void = np.isin(self.workload[heads], [n for x, n in names.items() if live.voids_stop(x)])
+        stops.inherit(state, self.number[heads] * ~void, self.workload[heads], sliced)
         return stops
 
     def column(self, name: str) -> NDArray[Any]:

@@ -4,8 +4,10 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from wattlease.control import ramp_limit
+from wattlease.model.job_terms import SliceTerms
 from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
 from wattlease.model.slices import pattern_of
@@ -64,8 +66,20 @@ TRAITS = np.dtype(
 def _least_step_w(spec: JobSpec, site: Site) -> float:
     """Its rise from a stop, even under the lowest cap."""
     workload = site.workload_named[spec.workload]
-    kind = site.type_named[workload.server_type]
-    return spec.servers * (min(kind.min_cap_w, workload.busy_w) - kind.idle_w)
+    return spec.servers * workload.least_step_w(site.type_named[workload.server_type])
+
+
+def as_it_was(site: Site, now: SliceTerms, then: SliceTerms) -> Site:
+    """A site that would give a job of one workload the slices that it got under earlier terms."""
+    if now == then:
+        return site
+    scale = max(now.step_w, 1.0) / max(then.step_w, 1.0)
+    return replace(
+        site,
+        ratings=replace(site.ratings, clock_error_s=then.clock_error_s),
+        ramp_mw_per_s=then.ramp_mw_per_s * scale,
+        ramp_mw_per_min=then.ramp_mw_per_min and then.ramp_mw_per_min * scale,
+    )
 
 
 def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
@@ -99,14 +113,18 @@ def has_slices(parts: Iterable[JobSpec], site: Site) -> bool:
     return sum(_least_step_w(part, site) for part in whole) <= ramp_limit.largest_step_w(site)
 
 
-def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:
+def traits_of(
+    spec: JobSpec, site: Site, rehearsed: bool = False, began_under: Site | None = None
+) -> Traits:
     workload, means = site.workload_named[spec.workload], MEANS[spec.pause]
-    pattern = pattern_of(spec, ratings=site.ratings)
+    pattern = pattern_of(spec, ratings=(began_under or site).ratings)
     kind = site.type_named[workload.server_type]
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     save_s = spec.pause_s / min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
     stoppable = not (spec.full_speed or is_too_large_to_stop(spec, site))
     gentle = not (pattern and is_too_large_to_slice(spec, site))
+    if pattern and began_under and began_under is not site:
+        gentle &= has_slices([spec], began_under)
     movable = stoppable and means.leave and spec.checkpoint != "none" and not spec.external
     movable &= rehearsed or spec.on_exit is None
     return Traits(
