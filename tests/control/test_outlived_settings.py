@@ -8,7 +8,7 @@ from tests.lab.backends.simulated.sites import GPU
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import StopSample, stop_kind
 from wattlease.model import api
-from wattlease.model.rollout import ControlZone, Rollout
+from wattlease.model.rollout import Rollout
 from wattlease.model.stop_curves import StopMeasure
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
@@ -91,9 +91,10 @@ def test_a_gang_that_began_too_large_for_slices_is_not_counted_on_under_a_higher
 
 @pytest.mark.parametrize("moved", [1, 2])
 def test_no_server_changes_its_mode_by_changing_its_rack(moved):
-    zone = ControlZone(racks=frozenset({("0", "0")}))
-    live = LiveSite(6, changeable=True, control=Rollout(zone, zone))
+    live = LiveSite(6, changeable=True, control=Rollout())
     servers = live.cluster.site.servers
+    live.ask(api.SetControl(True, "0", servers[0].rack))
+    live.wait(8)
     assert live.status().control.shadow == 4
 
     def into_rack_of(row, other):

@@ -27,5 +27,9 @@ class Latch:
         self.triggers = tuple(x for x in deepest.values() if not self._is_released(x))
         return bool(live) or not fire.latch
 
+    def begin_history(self) -> None:
+        """A restored log numbers its next firings as the lost log numbered some that are over."""
+        self._released = ()
+
     def _is_released(self, trigger: Trigger) -> bool:
         return any(_covers(each, trigger) for each in self._released)

@@ -216,8 +216,10 @@ class RankLifecycle:
             self._start or self._runner.launched_by(),
         )
         if start and start.token == token:
-            phase_s = start.pattern.phase_s if start.pattern else 0.0
-            reply = Described(token, held.job, held.rank, start.job_id, start.spec, phase_s)
+            pattern = start.pattern
+            phase_s, run_s = (pattern.phase_s, pattern.run_s) if pattern else (0.0, 0.0)
+            told = start.job_id, start.spec, phase_s, start.owner, run_s
+            reply = Described(token, held.job, held.rank, *told)
         self.replies.append(reply)
 
     def begin_history(self) -> None:

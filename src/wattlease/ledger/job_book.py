@@ -136,7 +136,7 @@ class JobBook:
         fits = not self.listed or _fits(job, (), self.listed)
         if job.number in self.state.jobs or not (self.state.roll_call and fits):
             return []
-        job.submitted_by = found.submitted_by
+        job.submitted_by, job.team = found.submitted_by, found.team
         self._add(job)
         self._audit(msgspec.structs.replace(record, actor=THE_CLUSTER), "job found", job.id)
         return [job]
@@ -148,10 +148,12 @@ class JobBook:
         if not (state.roll_call and waits and self._can_place(job, found.servers)):
             return []
         if job.number not in state.jobs:
+            if found.owner:
+                job.submitted_by, job.team = found.owner.submitted_by, found.owner.team
             self._add(job)
         state.last_token = max(state.last_token, found.token)
         self._occupy(job, found.token, found.servers, (), found.phase_s, record)
-        job.note = ""
+        job.note, job.slice_terms = "", found.slice_terms
         if len(found.servers) < job.spec.servers:
             job.why, job.then, job.note = "crashed", "queued", "some of its ranks were not found"
             self._enter(job, "stopping")

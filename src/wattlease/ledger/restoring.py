@@ -1,7 +1,7 @@
 """What a restored ledger may no longer believe."""
 
 from collections.abc import Collection
-from datetime import datetime, timedelta
+from datetime import datetime
 
 from wattlease.ledger.records import RollCall, State
 from wattlease.model import packing
@@ -19,6 +19,8 @@ def doubt_servers(
     state.last_job = last_job
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
     state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
+    state.roll_call.revision = state.inventory.number if state.inventory else None
+    state.access.doubt()
     state.asleep = dict.fromkeys(state.asleep, "waking")
     if state.memory.catch_ups:  # They may have ended, and then their targets bind again.
         state.memory.catch_ups = []
@@ -28,8 +30,13 @@ def doubt_servers(
         if job.placed:
             job.sessions = ()  # Its token may have been superseded, so it is never launched again.
             job.lent_s += age_s
-        if job.kept_until is not None:  # It may have been started again, and failed later.
-            job.kept_until += timedelta(seconds=age_s)
+
+
+def keep_checkpoints(state: State, at: datetime) -> None:
+    """A failed job may have been started again, and have failed just before the log was lost."""
+    for job in state.jobs.values():
+        if job.kept_until is not None:
+            job.kept_until = max(job.kept_until, at + KEPT_FOR)
 
 
 def end_roll_call(state: State, unknown: Collection[int], at: datetime) -> None:

@@ -9,8 +9,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from wattlease.model.jobs import JobSpec
 from wattlease.model.site import ServerType, Site, Workload
+from wattlease.model.slices import pattern_of
 from wattlease.model.timing import Ratings
+
+ANY_RAMP = 1e9
+"""No job is too large for this limit."""
 
 
 class SliceTerms(Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +26,13 @@ class SliceTerms(Struct, frozen=True, array_like=True, gc=False):
     """One server's rise from a stop, even under the lowest cap."""
     ramp_mw_per_s: float
     ramp_mw_per_min: float | None
+
+    @classmethod
+    def giving(cls, spec: JobSpec, run_s: float | None) -> "SliceTerms | None":
+        """Terms under which this job has slices of that length. With 0 it has none."""
+        if run_s is None or not (bare := pattern_of(spec, ratings=Ratings(clock_error_s=0.0))):
+            return None
+        return cls(max(run_s - bare.run_s, 0.0) / 2, 1.0, ANY_RAMP if run_s else 0.0, None)
 
 
 class StopBasis(Struct, frozen=True, array_like=True, gc=False):

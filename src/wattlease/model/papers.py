@@ -11,7 +11,7 @@ INVENTORY = 0
 
 
 class LastHeard(Struct, frozen=True, order=True, array_like=True, gc=False):
-    """Of a job that has had a checkpoint. Of two, the greater is the later, in any history."""
+    """Of a job that has had a checkpoint, or has ended. The greater of two is the later."""
 
     term: int
     ended: bool

@@ -10,8 +10,9 @@ from msgspec import Struct, msgpack
 
 from wattlease import raft
 from wattlease.ledger import state
+from wattlease.ledger.entries import Record
 from wattlease.ledger.records import State
-from wattlease.ledger.restoring import doubt_servers
+from wattlease.ledger.restoring import doubt_servers, keep_checkpoints
 from wattlease.model.formats import ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine
@@ -99,10 +100,13 @@ def refound(
     The lost history went on for an unknown time, and the same backup may be restored twice. Only
     the calendar spans those, so each counter jumps to it.
     """
-    if now < max(backup.taken_at, CALENDAR_ZERO):
-        raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
     ledger, promised = replay(backup.stored, release), backup.stored.hard_state
-    age_s, calendar_s = ((now - x).total_seconds() for x in (backup.taken_at, CALENDAR_ZERO))
+    taken_at = backup.taken_at
+    if now < taken_at:  # One of two machines is wrong, and the cluster's own calendar decides.
+        taken_at = _last_logged_at(backup.stored, ledger, release) or taken_at
+    if now < max(taken_at, CALENDAR_ZERO):
+        raise ValueError(f"this machine's clock is wrong: it reads {now:%Y-%m-%d %H:%M:%S} UTC")
+    age_s, calendar_s = ((now - x).total_seconds() for x in (taken_at, CALENDAR_ZERO))
     own_s, after_s = ((name >> RANDOM_BITS) / TICKS_PER_S for name in (promised.epoch, after))
     # A history with a name in the future has counters from then, and has run for `age_s` at most.
     future_s = after_s - max(calendar_s, own_s + age_s)
@@ -119,8 +123,15 @@ def refound(
     if max(term, ledger.last_token) > MAX_NUMBER:
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
     doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
+    keep_checkpoints(ledger, now)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
     return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)
+
+
+def _last_logged_at(stored: raft.Stored, ledger: State, release: ProductRelease) -> datetime | None:
+    if data := next((entry.data for entry in reversed(stored.entries) if entry.data), None):
+        return release.decode(data, Record).at
+    return ledger.audit[-1].at if ledger.audit else None
 
 
 def _origin(backup: Backup, history: int) -> str:

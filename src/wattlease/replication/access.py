@@ -89,6 +89,14 @@ class Access(Struct):
     """How many nodes the enrolment tokens name, in all."""
     first_tokens: dict[str, dict[str, Identity]] | None = field(default_factory=dict)
     """What each controller's file first listed. None once every member has been heard."""
+    doubted: list[str] = []
+    """After a restore: the tokens that wait until it is known which of them had been revoked."""
+
+    def doubt(self) -> None:
+        """The log has been restored. Nothing witnesses the use of an enrolment token."""
+        self.doubted = list(self.tokens)
+        for enrolment in self.enrolments.values():
+            enrolment.revoked = True
 
     def named(self, name: str) -> tuple[str, ...]:
         """Usually one. A file can add a token under a name that is in use."""

@@ -34,6 +34,9 @@ class TokenHandler:
             raise ProblemError("unauthorized", access.UNKNOWN_TOKEN)
         if caller.token in self._revoking:
             raise ProblemError("unavailable", "this token is being revoked")
+        if caller.token in self._state.doubted:
+            why = "the log was restored, and the stores have yet to say which tokens were revoked"
+            raise ProblemError("unavailable", why)
 
     def handle(self, request: api.AccessRequest, copy: RequestCopy[Any], now: LeaseTime) -> None:
         reply, at = copy.reply, self._clock.calendar(now)

@@ -204,7 +204,7 @@ class StoreCore:
             held = self._held.get(fence.job, ()) if spare else ()
             self._spares.set(fence.job, (copy for copy in held if copy[0].number == spare))
         ended = *sync.ended, *self._left_out(sync)
-        self._witness.hear(sync, ended)
+        self._witness.hear(sync, ended, self._fences)
         for job in ended:
             self._end(job)
         self._save()

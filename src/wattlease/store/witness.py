@@ -1,9 +1,9 @@
-"""What a store last heard of every job that has had a checkpoint, wherever its shards are.
+"""What a store last heard of every job's checkpoint, wherever its shards are, or of its end.
 
 A store on an old disk cannot know what it lacks. After a restore, the others can say so.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from heapq import nsmallest
 from typing import Protocol
 
@@ -28,7 +28,8 @@ class Witness:
         self._heard = disk.testimony()
         self.live = {job for job, heard in self._heard.items() if not heard.ended}
 
-    def hear(self, sync: Sync, ended: Sequence[int]) -> None:
+    def hear(self, sync: Sync, ended: Sequence[int], fenced: Container[int] = ()) -> None:
+        """`fenced` has the jobs that the store took to be live until now."""
         # Until its roll call is over, a restored log is sure only of what it has done itself.
         least = first_number(sync.term) if sync.survey else 1
         news = {
@@ -36,7 +37,9 @@ class Witness:
             for x in sync.fences
             if x.number >= least
         }
-        news |= {job: LastHeard(sync.term, True) for job in ended if job in self.live}
+        news |= {
+            job: LastHeard(sync.term, True) for job in ended if job in self.live or job in fenced
+        }
         if news := {job: heard for job, heard in news.items() if self._is_new(job, heard)}:
             for job, heard in news.items():
                 self._heard.pop(job, None)

@@ -157,6 +157,13 @@ class CopyManager:
             late = gone
         return late or self._awaited_disks()
 
+    def knows_former_inventory(self) -> bool:
+        """Whether most stores have shown theirs, or all that are not gone have answered."""
+        shown = {link.name for link in self._stores if self.papers.has_shown_inventory(link.name)}
+        if 2 * len(shown.difference(self.papers.blank())) > len(self._stores):
+            return True
+        return all(link.gone or link.name in shown for link in self._stores)
+
     def _awaited_disks(self) -> list[str]:
         """Empty or unlisted stores may have what is unfound. If all are empty, none can say so."""
         blank, roll_call = self.papers.blank(), self._state.roll_call

@@ -10,6 +10,7 @@ from wattlease.ledger.records import State
 from wattlease.model import packing
 from wattlease.model.jobs import JobSpec
 from wattlease.model.papers import INVENTORY, LastHeard, PaperAnswer, PaperNews
+from wattlease.model.teams import DEFAULT_TEAM
 
 TOKEN_STEP = 10_000
 """The inventory's paper is sent again after this many starts."""
@@ -21,6 +22,7 @@ class JobPaper(Struct, frozen=True):
     id: str
     spec: JobSpec
     submitted_by: str
+    team: str = DEFAULT_TEAM
 
 
 class InventoryPaper(Struct, frozen=True, order=True):
@@ -31,6 +33,8 @@ class InventoryPaper(Struct, frozen=True, order=True):
     """Above every token that has been given, by at least `TOKEN_STEP`."""
     stores: tuple[str, ...] = ()
     """They are in the site file and not in the log, and a restore may use an older file."""
+    revoked: tuple[str, ...] = ()
+    """The hashes of the API tokens that have been revoked."""
 
 
 @dataclass
@@ -55,7 +59,9 @@ class Papers:
         """The log's, with its bytes and their checksum."""
         self.token_ceiling = 0
         """The highest that a store has, during a roll call."""
-        self._newest = InventoryPaper(-1, 0, b"")
+        self.revoked: set[str] = set()
+        """All that any store has, during a roll call."""
+        self.newest = InventoryPaper(-1, 0, b"")
         self.former = packing.Contents(frozenset(), frozenset(), frozenset())
         """The newest inventory that a store has, during a roll call."""
         self._found: dict[int, JobPaper | None] = {}
@@ -103,6 +109,9 @@ class Papers:
         shelf = self._shelves[store]
         return self._state.roll_call is None or (shelf.list_from, shelf.testify_from) == (None,) * 2
 
+    def has_shown_inventory(self, store: str) -> bool:
+        return self._shelves[store].list_from != INVENTORY
+
     def restarted(self, store: str) -> None:
         """It may be on another disk now, so a roll call must ask it again."""
         self._shelves[store] = _Shelf()
@@ -113,7 +122,7 @@ class Papers:
 
     def unlisted(self) -> list[str]:
         """The stores of the replaced history that the site file lacks."""
-        return [name for name in self._newest.stores if name not in self._shelves]
+        return [name for name in self.newest.stores if name not in self._shelves]
 
     def unknown(self) -> dict[int, JobPaper | None]:
         """The jobs of a replaced history that may have shards, and that the log lacks."""
@@ -139,7 +148,9 @@ class Papers:
         papers = {}
         for number in numbers:
             if job := self._state.jobs.get(number):
-                papers[number] = msgpack.encode(JobPaper(job.id, job.spec, job.submitted_by))
+                papers[number] = msgpack.encode(
+                    JobPaper(job.id, job.spec, job.submitted_by, job.team)
+                )
             elif not self._state.roll_call:
                 papers[number] = b""
         return papers
@@ -148,9 +159,8 @@ class Papers:
         if (logged := self._state.inventory) is None:
             return b"", 0
         ceiling = (self._state.last_token // TOKEN_STEP + 2) * TOKEN_STEP
-        paper = InventoryPaper(
-            self._state.history, logged.number, logged.packed, ceiling, tuple(self._shelves)
-        )
+        names = tuple(self._shelves), tuple(self._state.access.revoked)
+        paper = InventoryPaper(self._state.history, logged.number, logged.packed, ceiling, *names)
         if self._own is None or self._own[0] != paper:
             text = msgpack.encode(paper)
             self._own = paper, text, zlib.crc32(text)
@@ -160,8 +170,9 @@ class Papers:
         with suppress(DecodeError, zlib.error):
             paper = msgpack.decode(text, type=InventoryPaper)
             self.token_ceiling = max(self.token_ceiling, paper.token_ceiling)
-            if paper > self._newest:
-                self.former, self._newest = packing.contents(paper.packed), paper
+            self.revoked.update(paper.revoked)
+            if paper > self.newest:
+                self.former, self.newest = packing.contents(paper.packed), paper
 
 
 def _decode_job(text: bytes) -> JobPaper | None:

@@ -53,7 +53,9 @@ class Salvage:
         return number in self._unjudged
 
     def left_nothing(self, job: JobRecord) -> bool:
-        """Whether it had a checkpoint, and either a store saw it end or none has a shard of it."""
+        """Whether a store saw it end, or it had a checkpoint of which none has a shard."""
+        if job.spec.external:  # Its own scheduler says when it is over.
+            return False
         if job.checkpoint and not self._is_replaced(job.checkpoint.number):
             return False
         gone = job.checkpoint is not None and not self._held[job.number]

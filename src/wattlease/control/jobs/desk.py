@@ -46,7 +46,7 @@ class JobDesk:
         self.checkpoints = Checkpoints(*site, grants, copies, ramp, decisions, clock, outbox)
         self.roll_call = RollCaller(allocations, term.server_table, grants, copies, decisions)
         self.tenants = TenantTeller(allocations, grants)
-        self.time_limits = TimeKeeper(allocations, decisions, clock, now)
+        self.time_limits = TimeKeeper(allocations, grants, decisions, clock, now)
         self.placement = Placement(*site, *promises, decisions, rng, now)
         self.scheduler = OtherScheduler(inventory, history, *promises, ramp, clock, ledger, now)
         self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions)
@@ -103,6 +103,8 @@ class JobDesk:
                 self.tenants.confirmed(server, reply)
             case tasks.Described():
                 self.roll_call.described(server, reply)
+            case tasks.LimitLeft():
+                self.time_limits.hear(server, reply)
             case tasks.ShutDownFailed():
                 self.sleep.shutdown_failed(server, reply.cause)
             case tasks.LogText():

@@ -26,6 +26,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import has_slices
 from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
+from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
@@ -263,6 +264,7 @@ class InstanceReconciler:
         start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
         if pattern and not has_slices(self.allocations.parts_of(job.spec), then):
             start = replace(start, pattern=None, sliceable=False)
+        start = replace(start, owner=JobOwner(job.submitted_by, job.team))
         if (saved := job.checkpoint) is None:
             return start
         if not self.copy_manager.fenced(job, now):

@@ -6,6 +6,7 @@ only if the ledger has a later token for its job or for its server.
 
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 
@@ -20,17 +21,26 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
+from wattlease.model import packing
+from wattlease.model.access import TokenChanges
+from wattlease.model.job_terms import SliceTerms
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import Phase
+from wattlease.model.site import Site
+from wattlease.model.site_diff import SiteDiff
 from wattlease.model.tasks import Describe, Described, Stop
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import JobState, RollCallView
+from wattlease.replication.access import TokensAdopted
+from wattlease.replication.audit import THE_CLUSTER
 
 ASK_AGAIN_S = 0.5
 MOST_A_ROUND = 300
 """Questions, and entries of each kind, so that a round stays short."""
 NAMED = 10
 REPLACED = "a later instance was found when the log was restored"
+OUTDATED = "the log was restored with an outdated inventory: run `wattlease site apply`"
+UNHEARD = "the log was restored, and the stores have yet to show the site's inventory"
 
 Ranks = dict[int, int]
 """One instance's servers, by rank."""
@@ -55,18 +65,20 @@ class RollCaller:
         """A job's workload is not in the restored inventory."""
         self.named: set[str] = set()
         """The servers that relays served for the replaced history, and serve no longer."""
+        self._compared = self._papers.newest
+        self._lost: SiteDiff | None = None
 
     def described(self, server: int, reply: Described) -> None:
         self._described[server] = reply
 
     def view(self) -> RollCallView | None:
-        if (roll_call := self._state.roll_call) is None:
+        if self._state.roll_call is None:
             return None
         awaited = np.flatnonzero(~self._accounted).tolist()
         names = [self._inventory.names[server] for server in awaited[:NAMED]]
         stores = self.copy_manager.unsurveyed()
         missing = self.missing()
-        unlisted = bool(roll_call.unlisted or missing or self._misfit)
+        unlisted = self._is_outdated() or self._misfit
         short = self.copy_manager.salvage.short() if stores and self._papers.blank() else ()
         jobs = [self._state.jobs[number].id for number in islice(short, NAMED)]
         return RollCallView(
@@ -84,13 +96,46 @@ class RollCaller:
         known = self.named | self._papers.former.servers
         return known.difference(self._inventory.names, roll_call.excused)
 
+    def unsure_inventory(self) -> str | None:
+        """Why nothing may be promised, or called kept, on the strength of the inventory."""
+        if self._state.roll_call is None:
+            return None
+        if self._is_outdated():
+            return OUTDATED
+        return None if self.copy_manager.knows_former_inventory() else UNHEARD
+
+    def was_in_force(self, site: Site) -> bool:
+        """Whether the replaced history had changed to this inventory, so that it is a fact."""
+        if (lost := self._lost_change()) is None:
+            return False
+        diff = SiteDiff(lost.new, site)
+        same_nodes = not (diff.added or diff.removed) and lost.new.relay_named == site.relay_named
+        return same_nodes and not diff.alters_figures
+
+    def _is_outdated(self) -> bool:
+        roll_call, lost = self._state.roll_call, self._lost_change()
+        unlisted = roll_call and roll_call.unlisted
+        return bool(unlisted or self.missing() or (lost and lost.alters_figures))
+
+    def _lost_change(self) -> SiteDiff | None:
+        """From the restored inventory to a later one on the stores, until a file is applied."""
+        roll_call, paper, site = self._state.roll_call, self._papers.newest, self._inventory.site
+        if roll_call is None or roll_call.revision is None or paper.revision <= roll_call.revision:
+            return None
+        if paper is not self._compared:
+            self._compared = paper
+            with suppress(ValueError):
+                self._lost = SiteDiff(site, packing.unpack(paper.packed, site))
+        return self._lost
+
     def can_excuse(self, name: str) -> bool:
         unseen = self._papers.blank() + self._papers.unlisted()
         return name in self.missing() or (name in unseen and name in self.copy_manager.unsurveyed())
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        if (roll_call := self._state.roll_call) is None:
+        if self._state.roll_call is None:
             return
+        revoked = self._revoke_again()
         allocations, token = self.allocations, self.server_table.readings["token"]
         strange = snapshot.responsive & (token != 0) & (token != allocations.token)
         self._accounted |= snapshot.responsive | snapshot.off | allocations.dead
@@ -102,11 +147,11 @@ class RollCaller:
         }
         self._ask(strange, snapshot.now)
         everyone = int(self._accounted.sum()) + len(self._described) == self._inventory.count
-        listed = not (roll_call.unlisted or self.missing() or self.copy_manager.unsurveyed())
+        listed = not (self._is_outdated() or self.copy_manager.unsurveyed())
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
             self._adopt(ranks, everyone and listed)
-        complete = self._salvage(snapshot.now) and self._accounted.all() and listed
+        complete = self._salvage(snapshot.now) and self._accounted.all() and listed and revoked
         if complete and self._recover() and self._write_off(snapshot):
             called = entries.RollCalled(tuple(self._papers.unknown()), self._papers.token_ceiling)
             self.decisions.decide("roll call", called)
@@ -117,6 +162,17 @@ class RollCaller:
         elif isinstance(change, entries.InstanceFound | entries.JobFound):
             for job in jobs:
                 self.copy_manager.survey(job)
+
+    def _revoke_again(self) -> bool:
+        """Log the revocations that only the stores know. True once none is left."""
+        access = self._state.access
+        if lost := tuple(sorted(self._papers.revoked - access.revoked.keys())):
+            # As if from a tokens file, since only that can revoke the last operator's.
+            change = TokensAdopted(TokenChanges(THE_CLUSTER, revoked=lost), ())
+            self.decisions.decide("tokens", change, THE_CLUSTER)
+        elif access.doubted and self.copy_manager.knows_former_inventory():
+            self.decisions.decide("tokens", entries.TokensCleared())
+        return not (lost or access.doubted)
 
     def _due(self, server: int, now: LeaseTime) -> bool:
         if due := bool(self._asked_at[server] < now - ASK_AGAIN_S):
@@ -172,7 +228,8 @@ class RollCaller:
             self._misfit = True
         elif spec and (whole or no_more_ranks) and not self.allocations.asleep[servers].any():
             names = tuple(self._inventory.names[server] for server in servers)
-            place = reply.token, names, reply.phase_s
+            terms = SliceTerms.giving(spec, reply.run_s)
+            place = reply.token, names, reply.phase_s, reply.owner, terms
             self.decisions.decide(
                 reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place)
             )

@@ -185,7 +185,8 @@ class SleepManager:
         since = max(server_table.readings["heard"][server], self._told_at[server])
         if since > asked_at or self.allocations.token[server] != token:
             return
-        if not on and token and not self._confirms_off(server, now):
+        may_have_job = token or self.allocations.ledger.state.roll_call
+        if not on and may_have_job and not self._confirms_off(server, now):
             return
         self._first_off_at[server] = NEVER
         self.server_table.switches.read(server, on, now)

@@ -3,6 +3,8 @@
 The leader keeps the exact figures. The log's are never less, so a successor can only give a job
 more time. Leaders advance one count as they watch, and a job is logged only as its limit starts
 or stops running down with that count.
+
+Each job's first server keeps a copy of the figure, from which a restored log learns it again.
 """
 
 from dataclasses import InitVar, dataclass
@@ -13,10 +15,12 @@ from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.power.load import SLIP_S
 from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
+from wattlease.model.tasks import LIMIT_LEFT_FROM_FORMAT, LimitLeft
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -33,6 +37,8 @@ CLEAR_OF_CAP = 0.95
 UNLOGGED_S = 30.0
 """Format 2 logged the time that events cost a job up to this late."""
 SAME_S = 1e-3
+TELL_EVERY_S, MOST_TOLD_A_ROUND = 4.0, 100
+"""A restore gives a job the time since its server was last told, beside the outage's own length."""
 
 
 @dataclass(eq=False)
@@ -40,6 +46,7 @@ class TimeKeeper:
     """Each array has a job's figure at its first server."""
 
     allocations: Allocations
+    grants: Grants
     decisions: Decisions
     clock: CalendarClock
     now: InitVar[LeaseTime]
@@ -50,6 +57,7 @@ class TimeKeeper:
         self._left_s, self._logged_s, self._unheld_end_s = np.zeros((3, count))
         self._logged_at_s = np.full(count, NEVER)
         self._held_at = np.full(count, now)
+        self._told_at = np.full(count, LONG_AGO)
         self._counted_s = self.allocations.ledger.state.counted_s
         self._watched_at, self._log_at = LONG_AGO, now
         for head in self._heads().tolist():
@@ -79,6 +87,21 @@ class TimeKeeper:
         self._end(heads[(self._left_s[heads] <= 0) & ~self.allocations.stopping[heads]])
         if now >= self._log_at:
             self._log(heads, free, now)
+        if self.allocations.ledger.state.format >= LIMIT_LEFT_FROM_FORMAT:
+            self._tell(heads[(snapshot.responsive & snapshot.current)[heads]], now)
+
+    def hear(self, head: int, kept: LimitLeft) -> None:
+        """An earlier leader had counted more of the job's time than the log shows."""
+        if self._token[head] == kept.token:
+            self._left_s[head] = min(self._left_s[head], kept.left_s)
+
+    def _tell(self, heads: Ints, now: LeaseTime) -> None:
+        due = heads[self._told_at[heads] < now - TELL_EVERY_S]
+        if len(due) > MOST_TOLD_A_ROUND:
+            due = due[np.argpartition(self._told_at[due], MOST_TOLD_A_ROUND)[:MOST_TOLD_A_ROUND]]
+        self._told_at[due] = now
+        for head in due.tolist():
+            self.grants.give(head, LimitLeft(int(self._token[head]), float(self._left_s[head])))
 
     def _heads(self) -> Ints:
         limited = np.flatnonzero(self.allocations.ends_s < NEVER)
@@ -99,7 +122,7 @@ class TimeKeeper:
         else:
             left_s = job.left_s - max(self._counted_s - at_s, 0.0)
         self._token[head], self._left_s[head], self._held_at[head] = job.token, left_s, now
-        self._unheld_end_s[head] = unheld_end_s
+        self._unheld_end_s[head], self._told_at[head] = unheld_end_s, LONG_AGO
 
     def _end_s(self, heads: Ints | int, now: LeaseTime) -> Floats:
         soonest_s = self.clock.seconds(now) + self._left_s[heads]

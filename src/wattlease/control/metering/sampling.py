@@ -50,7 +50,7 @@ class Sampler:
             self._tell_site_meter(
                 snapshot, low_w[WHOLE_SITE], power_w[WHOLE_SITE], high_w[WHOLE_SITE]
             )
-        high_w[unmeasured] = NEVER
+        high_w[unmeasured | bool(snapshot.unsure_inventory)] = NEVER
         columns = (
             power_w.tolist(),
             estimated_w.tolist(),

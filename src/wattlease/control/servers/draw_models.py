@@ -115,6 +115,9 @@ class ServerConditions(NamedTuple):
         if allocations.maintenance is None:
             # One that missed the end of maintenance does not cap itself when it is cut off.
             failing = failing | (table.spared() & ~off)
+        if allocations.in_roll_call:
+            # The replaced history may have left it in maintenance or in shadow mode.
+            failing = failing | ((table.readings["term"] == 0) & ~off & ~allocations.dead)
         return cls(
             capless=failing | blind,
             blind=blind,

@@ -74,6 +74,7 @@ class Measurements(NamedTuple):
     turns: JobTurns | None = None
     favours: Favours = NO_FAVOURS
     overhead_curve: OverheadCurve | None = None
+    unsure_inventory: str | None = None
 
 
 class Sightings(NamedTuple):
@@ -284,6 +285,7 @@ class Estimator:
             ),
             run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=self._sightings.measured.meter_fault,
+            unsure_inventory=self._sightings.measured.unsure_inventory,
             overhead_curve=self._sightings.measured.overhead_curve,
             stray_step_w=self._sightings.measured.stray_step_w,
             smoothed=self._smoothed,

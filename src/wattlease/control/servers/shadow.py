@@ -26,7 +26,7 @@ TAKER = "wattlease"
 
 def change_of(site: Site, ledger: Ledger, summary: str) -> InventoryChanged:
     return InventoryChanged(
-        ledger.revision + 1, packing.pack(site), ledger.state.start_caps_w, summary
+        ledger.revision + 1, packing.pack(site), ledger.state.start_caps_w, summary, from_file=False
     )
 
 

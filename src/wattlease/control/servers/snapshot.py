@@ -59,6 +59,8 @@ class SiteSnapshot:
     """With `run`: its state once the orders already given have landed."""
     run: Mask
     meter_fault: str | None
+    unsure_inventory: str | None
+    """After a restore: why the inventory may not be the site's, so that no sum can be trusted."""
     overhead_curve: OverheadCurve | None
     stray_step_w: float
     """The largest step that load of no known job may take."""
@@ -176,8 +178,8 @@ class SiteSnapshot:
         return rise_w
 
     def unmetered(self, scope: int) -> str | None:
-        """Why the scope's power is unknown, if it is settled on a site meter."""
-        return self.meter_fault if scope == WHOLE_SITE else None
+        """Why the scope's power is unknown."""
+        return self.unsure_inventory or (self.meter_fault if scope == WHOLE_SITE else None)
 
     def unpromisable(self, scope: int, since: LeaseTime) -> str | None:
         """Why no new limit can be promised from then on, however slight."""

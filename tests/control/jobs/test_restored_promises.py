@@ -1,0 +1,170 @@
+"""A restored leader promises nothing that it cannot know, rewinds nothing and revives nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.jobs.test_roll_call import SPEC, Site
+from tests.control.live import LiveSite
+from wattlease.model import api
+from wattlease.model.access import Caller
+from wattlease.model.reserves import ReserveRequest
+from wattlease_lab.backends.simulated.clients import Clients
+from wattlease_lab.backends.simulated.disks import DiskFaults
+from wattlease_lab.backends.simulated.faults import ScenarioFaults
+from wattlease_lab.backends.simulated.restores import Restorer
+from wattlease_lab.scenario.schema import JobGroup
+
+
+class BackedUp(LiveSite):
+    def __init__(self, servers=6, **tables):
+        super().__init__(servers, changeable=True, **tables)
+        faults = ScenarioFaults(self.cluster, DiskFaults(self.cluster, careful=True))
+        self._restorer = Restorer(self.cluster, faults, Clients(self.cluster))
+        self.back_up()
+
+    def back_up(self):
+        self._backup = self._restorer.back_up()
+
+    def restore(self, wait_s=8, listed=()):
+        self._restorer.restore(self._backup, listed)
+        self.wait(wait_s)
+
+    def change(self, **changes):
+        assert (plan := self.apply(**changes)).applied, plan.refusals
+        self.wait(4)
+
+
+def test_nothing_is_promised_or_called_kept_while_the_inventory_lacks_servers():
+    live = BackedUp()
+    assert live.event("booked", 10, 5, notice_s=10, limit_mw=0.033).result == "accepted"
+    live.back_up()
+    live.restore(35, listed=[*live.cluster.site.index_of, "added-since"])
+    refusal = live.event("new", 10, limit_mw=0.033)
+    assert (refusal.result, live.ask(api.GetEvent("booked")).verdict) == ("refused", "unknown")
+    assert "site apply" in refusal.reason
+    assert live.ask(api.SetControl(False, "0", live.cluster.site.servers[0].rack)).applied
+    live.wait(4)
+    assert live.status().roll_call.unlisted
+    live.change()
+    assert live.event("later", 10, limit_mw=0.04).result == "accepted"
+
+
+def test_a_lost_change_of_halls_closes_offers_until_it_is_applied_to_the_busy_server():
+    live = BackedUp(2, jobs=())
+    first, second = live.cluster.site.servers
+    moved = first, replace(second, hall="1")
+    live.change(servers=moved)
+    for name in "ab":
+        live.submit(name, pause="freeze")
+    live.wait(8)
+    live.restore()
+    assert live.event("e", 10, limit_mw=0.014).result == "refused"
+    live.change(servers=moved)
+    assert (live.status().roll_call, live.state("a"), live.state("b")) == (None, *["running"] * 2)
+
+
+def test_a_silent_server_is_not_counted_on_to_cap_itself():
+    live = BackedUp(jobs=(JobGroup("work", 6, pausable=False),))
+    live.ask(api.StartMaintenance(live.world.calendar(600)))
+    live.wait(3)
+    live.cluster.network.cut.update(live.cluster.site.column("name")[:3])
+    live.restore(20)
+    assert live.event("capped", 20, 5, limit_mw=0.032).result == "refused"
+    assert live.event("loose", 20, 5, limit_mw=0.04).result == "accepted"
+
+
+@pytest.mark.parametrize("in_the_backup", [False, True])
+def test_a_job_keeps_what_it_had_left_of_its_time_limit(in_the_backup):
+    live = BackedUp(2, jobs=())
+    live.submit("job", pause="never", time_limit_s=80)
+    live.wait(5)
+    if in_the_backup:
+        live.back_up()
+    live.wait(60)
+    live.restore(10)
+    assert live.state("job") == "running"
+    live.wait(40)
+    assert live.state("job") == "failed"
+
+
+def test_an_adopted_job_has_its_team_and_the_slices_that_it_was_told():
+    live = BackedUp(2, jobs=())
+    ratings = live.cluster.site.ratings
+    live.change(ratings=replace(ratings, clock_error_s=0.25))
+    live.ask(api.SubmitJob("job", replace(SPEC, pause="slice"), team="ml"))
+    live.wait(8)
+    live.change(ratings=ratings)
+    before, duties = live.ask(api.GetJob("job")), live.leader.allocations.duties()
+    live.restore()
+    job = live.ask(api.GetJob("job"))
+    assert (job.team, job.submitted_by) == ("ml", before.submitted_by)
+    assert live.leader.allocations.duties() == pytest.approx(duties)
+
+
+def test_a_job_that_ended_with_no_checkpoint_does_not_run_again():
+    live = BackedUp(1, jobs=())
+    for name, work_s in (("running", 10), ("queued", 2), ("last", None), ("waiting", None)):
+        live.submit(name, work_s, pause="never")
+    live.wait(5)
+    live.back_up()
+    live.wait(40)
+    assert live.state("last") == "running"
+    live.restore(15)
+    states = [live.state(name) for name in ("running", "queued", "last", "waiting")]
+    assert states == ["failed", "failed", "running", "queued"]
+
+
+def test_a_revoked_token_works_at_no_time_after_a_restore():
+    site, hashes = Site(), {"kept": "a" * 64, "stolen": "b" * 64}
+    for name, sha256 in hashes.items():
+        site.do(api.CreateToken(name=name, role="operator", sha256=sha256), 0)
+    site.back_up()
+    site.ask(api.RevokeToken("stolen"))
+    site.world.run_for(3)
+    site.restore(0.1)
+    admitted = set()
+    for _ in range(120):
+        site.world.run_for(0.05)
+        for name, sha256 in hashes.items() if (to := site.leader) else ():
+
+            def note(outcome, name=name):
+                admitted.update([name] * isinstance(outcome, bytes))
+
+            request = api.ListTokens(), Caller(name, "operator", sha256), note, to.clock.read()
+            to.call(to.life, to.core.take, *request)
+    assert admitted == {"kept"}
+
+
+def test_one_reading_of_off_does_not_account_for_a_server():
+    site = Site()
+    site.do(api.MoveJob(site.old))
+    [name] = site.job(site.old)["servers"]
+    site.cluster.network.cut[name] += 1
+    site.restore(10)
+    sleep, server = site.leader.core.leader.jobs.sleep, site.cluster.site.index_of[name]
+    now = site.leader.clock.read()
+    sleep._reading[server] = now, 0
+    sleep.switch_read(server, False, now)
+    site.world.run_for(8)
+    assert site.job(site.old)["state"] == "queued"
+
+
+def test_servers_obey_a_firing_whose_number_the_lost_log_had_used():
+    live = BackedUp(8)
+    period = {"start": live.world.calendar(), "end": live.world.calendar(3600)}
+    terms = ReserveRequest(id="r", mw=0.02, deadline_s=1, hold_s=5, **period)
+    assert live.ask(api.BookReserve(terms)).result == "accepted"
+    live.wait(3)
+    live.back_up()
+    live.ask(api.CallReserve("r", "monday"))
+    live.wait(35)
+    live.restore(30)
+    before_mw = live.power_mw()
+    survivor, *others = live.cluster.controllers
+    for controller in others:
+        controller.kill()
+    call = api.CallReserve("r", "tuesday"), "grid", lambda _: None
+    live.wait(0.7)
+    survivor.call(survivor.life, survivor.core.request, *call, survivor.clock.read(), "grid")
+    live.wait(1)
+    assert sum(live.cluster.plant.draws()) / 1e6 <= before_mw - terms.mw
