@@ -1,11 +1,14 @@
 """Real daemons on simulated devices, from shadow mode to control, maintenance and off again."""
 
+import os
 import time
 
 import pytest
 
 from tests.daemons.installed import Rehearsal
 from tests.daemons.test_installed import wait_for
+from wattlease.daemons.assignments import AssignmentFile
+from wattlease.model.api import SetControl
 
 LAPSE_S = 7
 """Longer than a lease, and the guard's wait after it."""
@@ -70,3 +73,21 @@ def test_maintenance_caps_nothing_until_it_is_over(site):
     assert "no maintenance" in site.say("maintenance end")
     site.stop("controller")
     wait_for(lambda: site.cap(server) == site.kind.min_cap_w, 2 * LAPSE_S)
+
+
+@pytest.mark.full
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can release a server")
+def test_a_server_is_not_released_while_a_live_cluster_counts_on_its_cap(site):
+    def release(name, code):
+        site.stop("agent", name)
+        site.stop("guard", name)
+        files = f"--site site.toml --keys secrets/nodes/{name} --state {name}"
+        return site.say(f"release {files} --spread 0s", code)
+
+    site.say("control on")
+    first, second = (AssignmentFile(site.folder / name) for name in ("n0", "n1"))
+    wait_for(lambda: not (first.committed or first.read().shadow or second.read().shadow))
+    assert "would go on counting" in release("n0", code=1)
+    site.client.set_control(SetControl(False))
+    wait_for(lambda: second.read().shadow)
+    assert "is released" in release("n1", code=0)

@@ -155,3 +155,15 @@ def test_a_limit_is_restored_though_one_of_its_places_refuses():
     assert shown == {"on": False}
     with pytest.raises(DeviceError, match="wrong type"):
         control.restore({"Power": {"on": True}})
+
+
+def test_the_owners_limits_come_back_each_time_that_one_agent_lets_go(control, tmp_path):
+    found = FoundLimits(tmp_path)
+    found.mark_untouched()
+    agents = RecordingControl(control, found)
+    for own_w in (3000, 2800):
+        control.set_cap(own_w)
+        before = control.limits()
+        agents.set_cap(1800)
+        restore_limits(agents, found, GPU, print)
+        assert control.limits() == before

@@ -9,10 +9,11 @@ from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.options import HallOption
 from wattlease.cli.switching_text import control_line, render_breaks
 from wattlease.cli.terminal import Exit, fail, print_text
-from wattlease.cli.waiting import AGAIN, CHANGE_S, await_status
+from wattlease.cli.waiting import AGAIN, ANSWER_S, CHANGE_S, await_status
 
 if TYPE_CHECKING:
     from wattlease.model.switching import ControlChange
+    from wattlease.model.views import Status
 
 app = typer.Typer(help="Put servers under control, or in shadow mode.", no_args_is_help=True)
 
@@ -55,7 +56,15 @@ def off(
         while not change.applied:  # More may be promised while the operator reads.
             change = client.set_control(SetControl(False, hall, rack, _confirmed(change)))
             print_text(render_breaks(change))
-        await_status(client, lambda x: not (x.control and x.control.ramping), control_line, RAMP_S)
+        await_status(client, _is_let_go, control_line, _patience_s)
+
+
+def _is_let_go(status: "Status") -> bool:
+    return not (status.control and (status.control.ramping or status.control.silent))
+
+
+def _patience_s(status: "Status") -> float:
+    return RAMP_S if status.control and status.control.ramping else ANSWER_S
 
 
 def _confirmed(change: "ControlChange") -> tuple[str, ...]:

@@ -29,7 +29,9 @@ def start(
     with connect(config, undecided=AGAIN, timeout_s=CHANGE_S) as client:
         client.start_maintenance(datetime.now(UTC) + timedelta(seconds=seconds))
         await_status(
-            client, lambda x: not (x.maintenance and x.maintenance.untold), maintenance_line
+            client,
+            lambda x: not (x.maintenance and (x.maintenance.untold or x.maintenance.ramping)),
+            maintenance_line,
         )
 
 

@@ -22,12 +22,12 @@ def await_status(
     client: "Client",
     done: "Callable[[Status], bool]",
     line: "Callable[[Status], str]",
-    patience_s: float = ANSWER_S,
+    patience_s: "Callable[[Status], float]" = lambda _: ANSWER_S,
 ) -> None:
     """The change is in the log already, so to interrupt this undoes nothing."""
-    until = time.monotonic() + patience_s
+    began = time.monotonic()
     while not done(status := client.status()):
-        if time.monotonic() > until:
+        if time.monotonic() > began + patience_s(status):
             fail(f"it is in the log, but not yet complete. {line(status)}", Exit.FAILED)
         time.sleep(LOOK_S)
     print(plain(line(status)))

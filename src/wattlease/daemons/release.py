@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from wattlease.devices.control import Control
-from wattlease.devices.found_limits import FoundLimits
+from wattlease.devices.found_limits import FoundLimits, RecordingControl
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import ServerType
 from wattlease.runner.runner import ProcessRunner
@@ -71,3 +71,5 @@ def restore_limits(
             raise DeviceError(f"could not lift the cap: {error}") from error
         say(f"No earlier limits are known for this hardware, so its cap is now {peak_w:.0f} W.")
     found.forget()
+    if isinstance(control, RecordingControl):
+        control.record_again()

@@ -63,6 +63,10 @@ class RecordingControl:
 
     def __init__(self, control: Control, found: FoundLimits) -> None:
         self._control, self._found = control, found
+        self.record_again()
+
+    def record_again(self) -> None:
+        """The limits are their owner's, so the next cap is a first one."""
         self._disk: Sidetrack | None = Sidetrack("recording the limits")
 
     def __getattr__(self, name: str) -> Any:

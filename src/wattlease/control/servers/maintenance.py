@@ -19,6 +19,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import MaintenanceOver
 from wattlease.ledger.records import MaintenanceRecord
+from wattlease.model.leases import Phase
 from wattlease.model.switching import MOST_NAMED, MaintenanceView
 from wattlease.model.tasks import Spare, Spared
 from wattlease.model.timing import LeaseTime
@@ -31,6 +32,15 @@ MOST_A_ROUND = 2000
 def aftermath_s(inventory: Inventory) -> float:
     """An order can be a lease late, and then a server has yet to cap itself."""
     return inventory.site.timing.lease_s + inventory.site.self_cap_s(inventory.ratings)
+
+
+def _held_back(snapshot: SiteSnapshot) -> Mask:
+    """The servers whose jobs have run freely, and do not now, as after a measurement."""
+    cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
+    held = (cap_w < snapshot.most_cap_w - 1) | ~(snapshot.run & snapshot.running)
+    at_work = snapshot.responsive & snapshot.measured & (snapshot.phase == Phase.RUNNING)
+    held_back: Mask = held & at_work
+    return held_back
 
 
 @dataclass(eq=False)
@@ -100,7 +110,8 @@ class Maintainer:
         untold = np.flatnonzero(self._untold(record, snapshot)).tolist()
         names = [snapshot.inventory.names[server] for server in untold[:MOST_NAMED]]
         ending = record.ended or record.until - self.clock.calendar(now) < timedelta()
-        return MaintenanceView(record.until, record.by, ending, len(untold), names)
+        ramping = int(_held_back(snapshot).sum())
+        return MaintenanceView(record.until, record.by, ending, len(untold), names, ramping)
 
     def _untold(self, record: MaintenanceRecord, snapshot: SiteSnapshot) -> Mask:
         """An agent that restarts has forgotten, and so has a server that is off."""

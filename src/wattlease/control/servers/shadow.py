@@ -66,12 +66,14 @@ class Takeover:
         ) | snapshot.allocations.asleep
         held = (held & ~snapshot.allocations.dead) | (snapshot.current & ~snapshot.running)
         unanswered = np.flatnonzero(self._unanswered(snapshot))[:MOST_NAMED].tolist()
+        silent = np.flatnonzero(~told & snapshot.silent & ~snapshot.allocations.dead)
         return ControlView(
             controlled=control.counted.names[:MOST_NAMED],
             shadow=int(inventory.shadow.sum()),
             joining=int((told & ~inventory.among(control.counted)).sum()),
             unanswered=[inventory.names[server] for server in unanswered],
             ramping=int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum()),
+            silent=[inventory.names[server] for server in silent[:MOST_NAMED].tolist()],
         )
 
     def _unanswered(self, snapshot: SiteSnapshot) -> Mask:

@@ -1,0 +1,38 @@
+"""`control off` and `maintenance start` do not return while the leader still holds a job down."""
+
+from tests.control.live import LiveSite
+from tests.control.test_switching import switch, without_controllers
+from wattlease.cli.control import _is_let_go
+from wattlease.cli.switching_text import control_line, maintenance_line
+from wattlease.model import api
+
+
+def test_control_off_names_a_silent_server_until_it_has_let_its_job_go():
+    live = LiveSite(4, changeable=True)
+    live.take_offer("e", 10, hold_s=600)
+    live.wait(12)
+    name = live.cluster.site.servers[live.snapshot().running.argmin()].name
+    live.cluster.network.cut[name] += 1
+    assert switch(live, on=False, breaking=("e",)).applied
+    live.wait(15)
+    assert name in control_line(live.status()) and not _is_let_go(live.status())
+    live.cluster.network.cut.clear()
+    live.wait(15)
+    assert _is_let_go(live.status()) and live.snapshot().running.all()
+
+
+def test_maintenance_waits_for_the_jobs_that_a_measurement_has_slowed():
+    live = LiveSite(2, changeable=True, jobs=())
+    live.submit("job", pause="freeze")
+    while not live.leader.probes.caps.in_hand:
+        live.wait(0.1)
+    live.wait(0.5)
+    live.ask(api.StartMaintenance(live.world.calendar(600)))
+    for _ in range(300):
+        if "can be stopped" in (said := maintenance_line(live.status())):
+            break
+        live.wait(0.05)
+    without_controllers(live, 10)
+    caps_w = [server.agent.core._capper.cap_w for server in live.cluster.servers]
+    assert "can be stopped" in said and max(caps_w) == live.cluster.site.server_types[0].peak_w
+    assert live.power_mw() > 0.007
