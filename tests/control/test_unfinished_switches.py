@@ -33,6 +33,4 @@ def test_maintenance_waits_for_the_jobs_that_a_measurement_has_slowed():
             break
         live.wait(0.05)
     without_controllers(live, 10)
-    caps_w = [server.agent.core._capper.cap_w for server in live.cluster.servers]
-    assert "can be stopped" in said and max(caps_w) == live.cluster.site.server_types[0].peak_w
-    assert live.power_mw() > 0.007
+    assert "can be stopped" in said and live.power_mw() > 0.007

@@ -85,9 +85,10 @@ def test_a_server_is_not_released_while_a_live_cluster_counts_on_its_cap(site):
         return site.say(f"release {files} --spread 0s", code)
 
     site.say("control on")
+    wait_for(lambda: site.client.status().steady)
     first, second = (AssignmentFile(site.folder / name) for name in ("n0", "n1"))
     wait_for(lambda: not (first.committed or first.read().shadow or second.read().shadow))
     assert "would go on counting" in release("n0", code=1)
     site.client.set_control(SetControl(False))
-    wait_for(lambda: second.read().shadow)
+    wait_for(lambda: second.read().shadow and not second.committed)
     assert "is released" in release("n1", code=0)

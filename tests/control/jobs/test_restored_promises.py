@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.control.jobs.test_roll_call import SPEC, Site
 from tests.control.live import LiveSite
 from wattlease.model import api
-from wattlease.model.access import Caller
+from wattlease.model.api import Caller
 from wattlease.model.reserves import ReserveRequest
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults

@@ -181,11 +181,13 @@ def test_a_single_copy_is_salvaged_only_if_there_is_nothing_safer(site, acknowle
     assert (site.place(site.old), site.job(site.old)["checkpoint"]["copies"]) == (logged, 2)
 
 
-def test_a_job_that_was_cancelled_after_the_backup_can_checkpoint_again():
+def test_a_job_whose_cancellation_no_witness_remembers_can_checkpoint_again():
     site = Site()
     site.do(api.SubmitJob("job", SPEC))
     site.back_up()
     site.do(api.CancelJob("job"), 15)
+    for store in site.cluster.stores:
+        store.core._witness._heard.clear()  # As when 20,000 later jobs have ended.
     site.restore(20)
     assert site.saves("job")
 
