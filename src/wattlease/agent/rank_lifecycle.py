@@ -216,8 +216,9 @@ class RankLifecycle:
             self._start or self._runner.launched_by(),
         )
         if start and start.token == token:
-            pattern = start.pattern
-            phase_s, run_s = (pattern.phase_s, pattern.run_s) if pattern else (0.0, 0.0)
+            phase_s, run_s = 0.0, None if start.sliceable else 0.0
+            if start.pattern:
+                phase_s, run_s = start.pattern.phase_s, start.pattern.run_s
             told = start.job_id, start.spec, phase_s, start.owner, run_s
             reply = Described(token, held.job, held.rank, *told)
         self.replies.append(reply)

@@ -36,10 +36,12 @@ _LOSS = """\
 {name} would become the only member, with this log:
 {contents}
 Whatever the cluster committed after that entry is lost, although it was acknowledged:
-  - accepted events are no longer kept, and cancelled ones are in force again;
+  - events, reserves and schedules accepted since are not kept, and cancelled ones are in force;
+  - a standing limit goes back to the limit that it had then;
   - jobs that were submitted since are gone, unless they run or have a checkpoint;
-  - jobs that ended since run again, or fail for want of a checkpoint;
-  - API tokens revoked since work again, and so do enrolment tokens used since.
+  - jobs that ended since read as failed, or run again if no store remembers their end;
+  - API tokens made since are gone, and those revoked since work again if no store answers;
+  - every enrolment token is revoked.
 Running jobs are adopted where they are. No other is started until every server has reported.
 The new history has format {format}, and daemons that cannot read it stop.
 Every other controller that hears from {name} gives up its own log. Stop them all first."""
