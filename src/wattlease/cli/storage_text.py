@@ -52,7 +52,7 @@ def _awaited(roll_call: "RollCallView") -> Iterator[str]:
     if roll_call.unfound:
         yield f"No store has shown the checkpoint of {', '.join(roll_call.unfound)}."
     if roll_call.unlisted:
-        yield "The restored inventory lacks part of the site, or is old: run `wattlease site apply`."
+        yield "The restored inventory is out of date: run `wattlease site apply`."
     if roll_call.missing:
         yield (
             f"It lacks {', '.join(roll_call.missing)}. Apply a site file that has them, or run "
