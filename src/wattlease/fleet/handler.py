@@ -124,7 +124,8 @@ class FleetLedgerHandler(CommonHandler[FleetChange]):
             case api.GetSplit():
                 return share_views(splits.get(self._event(request.id).request.id, {}))
             case api.GetStatement():
-                return statement(request, self._fleet, State(events=self._state.events), at)
+                kept = State(events=self._state.events, forgotten_until=self._state.forgotten_until)
+                return statement(request, self._fleet, kept, at)
             case api.ListReserves() | api.ListStandingLimits():  # Adapters look wherever they run.
                 return views.Page([], 0)
         return super()._read(request, now)

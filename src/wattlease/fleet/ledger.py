@@ -1,14 +1,18 @@
 """Applying a fleet's log. Every controller gets the same result from the same entries."""
 
 import re
+from datetime import timedelta
 
 from msgspec.structs import replace
 
 from wattlease.fleet import entries
 from wattlease.fleet.entries import FleetChange, FleetRecord
 from wattlease.fleet.state import FleetState, ShareHold, SiteRecord, Stake
+from wattlease.ledger.bookings import BY_AGE_FROM_FORMAT
 from wattlease.ledger.entries import EventAmended, EventWatched
 from wattlease.ledger.event_book import EventBook
+from wattlease.ledger.retention import latest
+from wattlease.model.chronicle import KEPT_DAYS
 from wattlease.model.views import AuditLine
 from wattlease.replication.audit import THE_CLUSTER, AuditRecord, Stamp
 from wattlease.replication.entries import CommonChange, apply_common, decides_call
@@ -59,6 +63,7 @@ class FleetLedger:
             self.events.apply(change, record)
             if isinstance(change, EventWatched) and change.closed:
                 self._forget_old_splits(record.at.timestamp())
+                self._forget_old_events(record)
         return change
 
     def _audit(self, record: Stamp, action: str, subject: str) -> None:
@@ -108,6 +113,13 @@ class FleetLedger:
         ]
         kept.update(unended[-KEPT_CANCELS:])
         self.state.splits = {name: it for name, it in splits.items() if name in kept}
+
+    def _forget_old_events(self, record: FleetRecord) -> None:
+        """Age counts from the oldest trace, so a calendar that jumps ahead makes nothing old."""
+        if record.format >= BY_AGE_FROM_FORMAT and (traced := self.events.traced()):
+            before = min(traced[0].end, record.at) - timedelta(days=KEPT_DAYS)
+            gone = self.events.forget_ended(before, but=self.state.splits)
+            self.state.forgotten_until = latest(self.state.forgotten_until, [x.end for x in gone])
 
     def _change_site(self, change: entries.SiteChange, record: FleetRecord) -> None:
         sites = self.state.sites

@@ -1,5 +1,6 @@
 """A fleet's controller: its ledger and its leader, joined to the replicated log."""
 
+from datetime import datetime
 from itertools import count
 from random import Random
 from typing import Never
@@ -49,6 +50,9 @@ class FleetReplica(LogReplica[FleetChange, FleetLeader, Never]):
     @property
     def state(self) -> FleetState:
         return self.ledger.state
+
+    def _start_and_deadline(self, event: str) -> tuple[datetime, float] | None:
+        return self.ledger.events.start_and_deadline(event)
 
     def site_answered(self, number: int, outcome: Outcome, now: LeaseTime) -> None:
         self._now = now

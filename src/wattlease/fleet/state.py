@@ -82,6 +82,8 @@ class FleetState(Struct):
     audit: list[AuditLine] = []
     access: Access = field(default_factory=Access)
     calls: DecidedCalls = field(default_factory=DecidedCalls)
+    forgotten_until: datetime | None = None
+    """From format 6: the latest end of any event that has been forgotten for its age."""
 
 
 def first_snapshot(at: datetime) -> bytes:

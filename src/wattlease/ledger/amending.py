@@ -11,6 +11,8 @@ from wattlease.ledger.terms import all_terms, newest_terms
 from wattlease.model.api import AmendEvent, EventRequest, ProblemError
 
 LEAST_HOLD_S = 1e-3
+MOST_TARGETS_TO_COME = 100
+"""The leader judges and plans for each as it does for an event."""
 REFUSED_BEFORE = "this attempt was refused before"
 
 
@@ -96,6 +98,12 @@ def _amend_open(old: EventRecord, new: EventRecord, amendment: AmendEvent, now: 
         )
     new.request = replace(new.request, hold_s=max(new.request.hold_s, open_s))
     new.steps = _steps(old, new, now, amendment.within_s)
+    if sum(step.until > now for step in new.steps) > MOST_TARGETS_TO_COME:
+        raise ProblemError(
+            "over_limit",
+            f"{name!r} has {MOST_TARGETS_TO_COME} deeper targets that have yet to apply: wait for "
+            "some, or give a shorter within_s",
+        )
     if new.steps and new.steps[-1].until >= new.end and new.owed_w < new.spans()[-1][2]:
         raise ProblemError(
             "invalid",

@@ -3,8 +3,10 @@
 from datetime import datetime
 from typing import Protocol, TypeVar
 
-KEPT_OVER = 2000
-"""Of each kind: those that were refused, or are over. The oldest are forgotten."""
+from wattlease.replication.audit import Stamp
+
+BY_AGE_FROM_FORMAT = 6
+KEPT_IN_FORMAT_5 = 2000
 
 
 class Booking(Protocol):
@@ -19,15 +21,19 @@ class Booking(Protocol):
     @property
     def accepted(self) -> bool: ...
 
+    @property
+    def never_stood(self) -> bool:
+        """It was refused, or cancelled before it began, so no statement lists it."""
+
     def is_live(self, at: datetime) -> bool: ...
 
 
 Booked = TypeVar("Booked", bound=Booking)
 
 
-def too_old(bookings: dict[str, Booked], at: datetime) -> list[Booked]:
-    """Refusals first, so that a flood of them cannot push out one that was accepted."""
-    if len(bookings) <= KEPT_OVER:
+def too_old(bookings: dict[str, Booked], stamp: Stamp) -> list[Booked]:
+    """Those that a new booking pushed out up to format 5. `retention` has the rule since."""
+    if len(bookings) <= KEPT_IN_FORMAT_5 or stamp.format >= BY_AGE_FROM_FORMAT:
         return []
-    over = sorted((x for x in bookings.values() if not x.is_live(at)), key=lambda x: x.accepted)
-    return over[:-KEPT_OVER]
+    over = (booking for booking in bookings.values() if not booking.is_live(stamp.at))
+    return sorted(over, key=lambda booking: booking.accepted)[:-KEPT_IN_FORMAT_5]

@@ -2,7 +2,7 @@
 
 from bisect import insort
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from datetime import datetime
 from itertools import islice
 
@@ -18,6 +18,10 @@ from wattlease.replication.audit import Audit, Stamp
 
 KEPT_REFUSALS = 20_000
 """For each submitter, so that one client's flood cannot change the answer to another's retry."""
+KEPT_ACCEPTED = 20_000
+"""Whatever their age: of schedules' intervals, and again of all other events."""
+MOST_ACCEPTED = 150_000
+"""Past this, no schedule is taken. Intervals of five minutes for 13 months are 114,336."""
 KEPT_ATTEMPTS = 100
 KEPT_TRACES = 100
 KEPT_INTERVAL_TRACES = 100
@@ -53,6 +57,14 @@ class EventBook:
             self._index(event)
         traced = (event for event in self._accepted if event.closed and event.has_trace)
         self._traced = sorted(traced, key=_by_end)
+
+    @property
+    def accepted_count(self) -> int:
+        return len(self._accepted)
+
+    def start_and_deadline(self, name: str) -> tuple[datetime, float] | None:
+        event = self.open.get(name)
+        return (event.start, event.request.deadline_s) if event else None
 
     def traced(self) -> list[EventRecord]:
         """Those that still have their traces, open or not."""
@@ -102,6 +114,16 @@ class EventBook:
         if names:
             self._accepted = [event for event in self._accepted if event.request.id not in names]
             self._traced = [event for event in self._traced if event.request.id not in names]
+
+    def forget_ended(self, before: datetime, but: Container[str] = ()) -> list[EventRecord]:
+        """Remove and return those that were over by then, and are not among the newest."""
+        intervals = [event for event in self._accepted if event.schedule]
+        others = [event for event in self._accepted if not event.schedule]
+        older = (*intervals[:-KEPT_ACCEPTED], *others[:-KEPT_ACCEPTED])
+        over = (x for x in older if x.start < before and x.closed and x.booked_end < before)
+        gone = [event for event in over if event.request.id not in but]
+        self.forget({event.request.id for event in gone})
+        return gone
 
     def _answer(self, event: EventRecord, record: Stamp) -> None:
         name = event.request.id

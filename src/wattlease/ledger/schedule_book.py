@@ -1,18 +1,19 @@
 """The schedules in a ledger: how entries change them, and how they are kept within bounds."""
 
 from datetime import timedelta
-from heapq import nsmallest
+
+from msgspec.structs import replace
 
 from wattlease.ledger import entries
+from wattlease.ledger.bookings import BY_AGE_FROM_FORMAT
 from wattlease.ledger.event_book import EventBook
+from wattlease.ledger.migrations.forgetting import forget_oldest_schedules
 from wattlease.ledger.schedules import ScheduleRecord
 from wattlease.replication.audit import Audit, Stamp
 
 KEPT_ANSWERS = 2
-KEPT_INTERVALS = 20_000
-"""Of all schedules together, once they are over: more than a year of half-hours."""
 KEPT_ASKED = 25_000
-"""The intervals in the answers of schedules that are over, or were refused."""
+"""The intervals in the answers of schedules that have run, and again of those that never did."""
 UNTOUCHED = timedelta(minutes=1)
 """An interval that is further off than this, and has no trace, has had nothing done for it."""
 
@@ -26,7 +27,10 @@ class ScheduleBook:
     def apply(self, change: entries.ScheduleChange, record: Stamp) -> None:
         if isinstance(change, entries.ScheduleAnswered):
             self._answer(change, record)
-            self._forget_oldest()
+            if record.format < BY_AGE_FROM_FORMAT:
+                forget_oldest_schedules(self._every, self._events)
+            else:
+                self._forget_old_answers(change.answer.id)
         elif (schedule := self._every.get(change.id)) and schedule.cancelled_at is None:
             schedule.cancelled_at, schedule.cancelled_by = record.at, record.actor
             self._drop(schedule, schedule.events, record)
@@ -57,25 +61,14 @@ class ScheduleBook:
         self._events.apply_unaudited((entries.EventCancelled(x.request.id) for x in live), record)
         schedule.events = [name for name in schedule.events if name in self._events.every]
 
-    def _forget_oldest(self) -> None:
-        events = self._events.every
-        over = [events[x] for it in self._every.values() for x in it.events if events[x].closed]
-        if oldest := nsmallest(len(over) - KEPT_INTERVALS, over, key=lambda event: event.start):
-            self._events.forget({event.request.id for event in oldest})
-            for schedule in self._every.values():
-                schedule.events = [name for name in schedule.events if name in events]
-        # Those that promised nothing go first, so that refusals cannot push a record out.
-        finished = [
-            x for x in self._every.values() if self._events.open.keys().isdisjoint(x.events)
-        ]
-        excess = sum(map(_asked, finished)) - KEPT_ASKED
-        for schedule in sorted(finished, key=lambda each: bool(each.events)):
-            if excess <= 0:
-                return
-            excess -= _asked(schedule)
-            self._events.forget(set(schedule.events))
-            del self._every[schedule.answers[-1].id]
-
-
-def _asked(schedule: ScheduleRecord) -> int:
-    return max(len(answer.intervals) for answer in schedule.answers)
+    def _forget_old_answers(self, just_answered: str) -> None:
+        """A schedule that ran loses only the list of what it asked. Its intervals go by age."""
+        asked = {True: 0, False: 0}
+        for name, schedule in reversed([*self._every.items()]):
+            if not (schedule.asked and self._events.open.keys().isdisjoint(schedule.events)):
+                continue
+            asked[ran := bool(schedule.events)] += schedule.asked
+            if asked[ran] > KEPT_ASKED and ran:
+                schedule.answers = [replace(schedule.answers[-1], intervals=[])]
+            elif asked[ran] > KEPT_ASKED and name != just_answered:
+                del self._every[name]

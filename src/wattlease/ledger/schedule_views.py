@@ -10,6 +10,8 @@ from wattlease.model.schedule_views import BookedInterval, ScheduleState, Schedu
 from wattlease.model.views import Page, Verdict
 
 SHOWN_INTERVALS = 1000
+INTERVALS_A_PAGE = 10_000
+"""A schedule's verdict is read from all its intervals, so a page ends early after so many."""
 WORST_FIRST: tuple[Verdict, ...] = ("missed", "pending", "unknown", "kept")
 
 
@@ -58,8 +60,12 @@ def schedule_view(
 def schedule_page(state: State, request: ListSchedules, at: datetime) -> Page[ScheduleView]:
     newest_first = reversed(state.schedules)
     names = sorted(newest_first, key=lambda x: not live_intervals(state, x, at))
-    answers = (state.schedules[x].answers[-1] for x in names[request.offset :][: request.limit])
-    return Page([schedule_view(state, answer, at, listed=True) for answer in answers], len(names))
+    page, left = Page[ScheduleView]([], len(names)), INTERVALS_A_PAGE
+    for schedule in map(state.schedules.__getitem__, names[request.offset :][: request.limit]):
+        page.items.append(schedule_view(state, schedule.answers[-1], at, listed=True))
+        if (left := left - len(schedule.events)) <= 0:
+            break
+    return page
 
 
 def _state(schedule: ScheduleRecord, events: list[EventRecord], at: datetime) -> ScheduleState:

@@ -33,3 +33,8 @@ class ScheduleRecord(Struct):
     revision_in_force: int | None = None
     cancelled_at: datetime | None = None
     cancelled_by: str | None = None
+
+    @property
+    def asked(self) -> int:
+        """The intervals in its longest answer."""
+        return max(len(answer.intervals) for answer in self.answers)

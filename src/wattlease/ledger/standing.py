@@ -91,6 +91,10 @@ class StandingRecord(Struct):
         return self.cancelled_at or self.request.end
 
     @property
+    def never_stood(self) -> bool:
+        return not self.accepted or (self.closed and self.total is None)
+
+    @property
     def end_s(self) -> float:
         return self.end.timestamp() if self.end else inf
 
@@ -184,7 +188,7 @@ class StandingBook:
 
     def _answer(self, record: StandingRecord, stamp: Stamp) -> None:
         name = record.request.id
-        for old in too_old(self._records, stamp.at):
+        for old in too_old(self._records, stamp):
             if old.request.id not in self.open:
                 del self._records[old.request.id]
         self._records[name] = record

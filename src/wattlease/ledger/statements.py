@@ -27,6 +27,8 @@ from wattlease.model.chronicle import (
 )
 from wattlease.model.views import OFFER_DEADLINES_S
 
+LONGEST_DEADLINE = timedelta(days=1)
+
 
 def history(request: api.GetHistory, state: State) -> list[HourView]:
     if not timedelta() < request.until - request.since <= timedelta(days=MOST_DAYS_A_REQUEST):
@@ -38,7 +40,13 @@ def history(request: api.GetHistory, state: State) -> list[HourView]:
 
 def statement(request: api.GetStatement, site: str, state: State, at: datetime) -> Statement:
     since, until = _edges(request)
-    asked = [event for event in state.events.values() if since <= event.due < min(until, at)]
+    if (gone := state.forgotten_until) and since < gone:
+        raise ProblemError(
+            "not_found", f"records are kept for 13 months, and some up to {gone:%Y-%m-%d} are gone"
+        )
+    earliest = since - LONGEST_DEADLINE  # To work out when each of 13 months was due takes long.
+    near = (event for event in state.events.values() if earliest <= event.start < until)
+    asked = [event for event in near if since <= event.due < min(until, at)]
     asked = [event for event in asked if not event.request.rack]  # Those are sold to nobody.
     accepted = sorted((x for x in asked if x.target_w is not None), key=lambda x: x.due)
     events, hours = [*map(_stated, accepted)], _between(state.hours, since, until)
@@ -47,6 +55,9 @@ def statement(request: api.GetStatement, site: str, state: State, at: datetime) 
     missed = Counter(event.reserve for event in events if event.verdict in ("missed", "short"))
     reserves = []
     for name, reserve in state.reserves.items():
+        periods = reserve.periods
+        if not (periods and periods[0][0] < until and (since < periods[-1][1] or name in fired)):
+            continue
         if (sold_s := _sold_s(reserve, since, min(until, at))) or fired[name]:
             spans_h = sold_s / HOUR_S, min(available_s[name], sold_s) / HOUR_S
             reserves.append(

@@ -7,6 +7,7 @@ queues of requests are all handled here, and so is any error that the leader rai
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from datetime import datetime
 from random import Random
 from traceback import format_exc
 from typing import Generic, ParamSpec, Protocol, TypeVar
@@ -107,8 +108,9 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._proposals = Proposals(
             self.node, self._clock, host, self.rules, self.release, lambda: self.state.format
         )
+        boot = rng.getrandbits(62)
         self._requests = RequestRouter(
-            self.node, self._clock, host.send, rng.getrandbits(62), self.patience_s
+            self.node, self._clock, host.send, boot, self.patience_s, self._start_and_deadline
         )
         self.long_work = LongWork()
         self._give_way_s = GIVE_WAY_S
@@ -276,6 +278,10 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         ):
             self._requests.take(request, caller, reply, now)
         self._advance(now)
+
+    @abstractmethod
+    def _start_and_deadline(self, event: str) -> tuple[datetime, float] | None:
+        """Of an open event, as far as this controller has applied the log."""
 
     def _in_format(self, request: Request, reply: Reply) -> Request | None:
         """During an upgrade a request means what it would to the old release, or is turned away."""

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import partial
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from wattlease.model import api
 from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
 from wattlease.model.lanes import HANDLING, Handling, Lane
 from wattlease.model.members import waiting_in_words
+from wattlease.model.schedules import JUDGING_S
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.replication import wire
 from wattlease.replication.backlog import ANSWER_BYTES_PER_S, Backlog, Line, Ticket
@@ -33,6 +35,15 @@ MAX_WAITING = 2500
 """For one caller in one lane, so that no flood can take another's places."""
 
 Handle = Callable[[Request, Caller, Reply, LeaseTime], None]
+_Unhurried = (
+    api.BookReserve
+    | api.CancelReserve
+    | api.BookStandingLimit
+    | api.CancelStandingLimit
+    | api.SubmitSchedule
+    | api.CancelSchedule
+)
+"""Nothing is shed for these, so they must not take the time of a request for which something is."""
 
 
 class LeaderTerm(NamedTuple):
@@ -72,9 +83,11 @@ class RequestRouter:
         clock: CalendarClock,
         send: Callable[[str, object], None],
         boot: int,
-        patience_s: float = PATIENCE_S,
+        patience_s: float,
+        start_and_deadline: Callable[[str], tuple[datetime, float] | None],
     ) -> None:
-        self._patience_s = patience_s
+        """`start_and_deadline` gives those of an open event, by its id."""
+        self._patience_s, self._start_and_deadline = patience_s, start_and_deadline
         self._node, self._clock, self._send = node, clock, send
         self._boot = self._number = boot
         self._waiting: dict[int, _Waiting] = {}
@@ -169,12 +182,17 @@ class RequestRouter:
     def _sweep(self, now: LeaseTime) -> None:
         self._sweep_at = now + SWEEP_S
         for number, waiting in list(self._waiting.items()):
-            if now >= waiting.arrived_at + self._patience_s:
+            if now >= waiting.arrived_at + self._patience_s + self._judging_s(waiting):
                 self._finish(number, Problem("unavailable", self._why_unanswered()))
             elif waiting.sent_to == self.route and now >= waiting.queued_at + QUEUE_S:
                 self._finish(number, _busy(waiting))
             elif waiting.sent_to != self.route or now - waiting.sent_at > FORWARD_AGAIN_S:
                 self._dispatch(number, waiting, now)
+
+    def _judging_s(self, waiting: _Waiting) -> float:
+        """A schedule is judged over many steps, which are waited for while there is a leader."""
+        is_schedule = isinstance(waiting.request, api.SubmitSchedule | api.PreviewSchedule)
+        return JUDGING_S if is_schedule and self.route else 0.0
 
     def _why_unanswered(self) -> str:
         why = "the leader has not answered" if self.route else "there is no leader"
@@ -183,17 +201,26 @@ class RequestRouter:
         return f"{why}: is a quorum of controllers up?"
 
     def _line(self, waiting: _Waiting) -> Line:
-        if isinstance(waiting.request, api.GetOffer):
+        if isinstance(request := waiting.request, api.GetOffer):
             return "offer"
         is_far = self._due(waiting) > waiting.arrived_at + URGENT_S
-        return "booking" if is_far else waiting.handling.lane
+        return "booking" if is_far or isinstance(request, _Unhurried) else waiting.handling.lane
 
     def _due(self, waiting: _Waiting) -> LeaseTime:
-        if not isinstance(waiting.request, api.SubmitEvent):
-            return waiting.arrived_at + self._patience_s
-        event = waiting.request.event
-        start = self._clock.lease_time(event.start) if event.start else waiting.arrived_at
-        return start + event.deadline_s
+        """A change to an event is due when the event is, under the old terms or the new."""
+        request, lease_time = waiting.request, self._clock.lease_time
+        soon = waiting.arrived_at + self._patience_s
+        if isinstance(request, api.SubmitEvent):
+            start, deadline_s = request.event.start, request.event.deadline_s
+            return (lease_time(start) if start else waiting.arrived_at) + deadline_s
+        if not isinstance(request, api.AmendEvent | api.CancelEvent):
+            return soon
+        if (old := self._start_and_deadline(request.id)) is None:
+            return soon
+        terms = [old]
+        if isinstance(request, api.AmendEvent):
+            terms.append((request.start or old[0], request.deadline_s or old[1]))
+        return max(soon, min(lease_time(at) + within_s for at, within_s in terms))
 
     def _assemble(self, piece: wire.AnswerChunk, now: LeaseTime) -> None:
         waiting = self._waiting[piece.number]

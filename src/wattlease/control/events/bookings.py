@@ -10,6 +10,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.bookings import Booked
 from wattlease.ledger.entries import Change
+from wattlease.ledger.retention import MOST_BOOKINGS
 from wattlease.model.api import Outcome, Problem, ProblemError, Reply
 from wattlease.model.switching import CLOSED
 
@@ -53,8 +54,11 @@ class PendingBookings(Generic[Booked]):
     def answer_again(
         self, name: str, request: object, reply: Reply, view: Callable[[Booked], object]
     ) -> bool:
-        """Deal with an id that is already known. False if it is new."""
+        """Deal with an id that is already known. False if it is new, and there is room for it."""
         known, replies = self._pending.get(name, (self.logged.get(name), None))
+        if known is None and len(self.logged) >= MOST_BOOKINGS:
+            why = f"the log has {MOST_BOOKINGS} {self.kind}s, and keeps each for 13 months"
+            raise ProblemError("over_limit", why)
         if known is None:
             return False
         if known.request != request:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 
 from wattlease.control.events.answers import MAX_WAITING_CLIENTS, Events
 from wattlease.control.events.schedule_trial import ScheduleTrial
@@ -9,10 +10,10 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger import entries
 from wattlease.ledger.schedule_views import schedule_view
 from wattlease.ledger.schedules import ScheduleAnswer
-from wattlease.model.api import Outcome, Problem, ProblemError, Reply
+from wattlease.model.api import Caller, Outcome, Problem, ProblemError, Reply
 from wattlease.model.schedules import ScheduleRequest
 from wattlease.model.timing import LeaseTime
-from wattlease.replication.calls import BUSY
+from wattlease.replication.calls import BUSY, EXPIRED
 from wattlease.replication.handler import encode
 
 INTERVALS_A_STEP = 4
@@ -29,6 +30,8 @@ class _QueuedSchedule:
     request: ScheduleRequest
     actor: str
     replies: list[Reply] = field(default_factory=list)
+    expires_s: float = -inf
+    """When its last sender gives it up, by the calendar."""
     trial: ScheduleTrial | None = None
     """Once its turn has come."""
     entry: entries.ScheduleAnswered | None = None
@@ -54,7 +57,14 @@ class ScheduleDesk:
     def is_deciding(self, name: str) -> bool:
         return any(each.request.id == name for each in self._submitted)
 
-    def submit(self, request: ScheduleRequest, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def would_mislead(self, name: str, now: LeaseTime) -> bool:
+        """Whether a read could make a sender think that a request still in hand had failed."""
+        is_new, at_s = name not in self._state.schedules, self._clock.seconds(now)
+        return any(x.request.id == name and (is_new or x.expires_s < at_s) for x in self._submitted)
+
+    def submit(
+        self, request: ScheduleRequest, caller: Caller, reply: Reply, now: LeaseTime
+    ) -> None:
         if any(
             each.request.id == request.id and each.request != request for each in self._submitted
         ):
@@ -62,7 +72,10 @@ class ScheduleDesk:
         if answer := self._logged_answer(request):
             reply(self._view(answer, now))
         else:
-            _join(self._submitted, request, actor, reply)
+            waiting = _join(self._submitted, request, caller.name, reply)
+            waiting.expires_s = max(
+                waiting.expires_s, caller.call.expires_s if caller.call else inf
+            )
 
     def preview(self, request: ScheduleRequest, reply: Reply) -> None:
         _join(self._previews, request, "", reply)
@@ -72,6 +85,8 @@ class ScheduleDesk:
         try:
             if waiting.trial and not waiting.appended and snapshot.now > waiting.trial.expires_at:
                 raise ProblemError("unavailable", "it was not decided in time: send it again")
+            if self._submitted and not waiting.trial and snapshot.calendar_s > waiting.expires_s:
+                raise ProblemError(EXPIRED.code, EXPIRED.message)
             if waiting.entry is None:
                 self._judge(waiting, snapshot)
             if waiting.entry and not waiting.appended:
@@ -177,7 +192,9 @@ class ScheduleDesk:
         return encode(schedule_view(self._state, answer, self._clock.calendar(now)))
 
 
-def _join(queue: list[_QueuedSchedule], request: ScheduleRequest, actor: str, reply: Reply) -> None:
+def _join(
+    queue: list[_QueuedSchedule], request: ScheduleRequest, actor: str, reply: Reply
+) -> _QueuedSchedule:
     """A client that has waited a while sends copies, which all get the one answer."""
     waiting = next((each for each in queue if each.request == request), None)
     if waiting is None:
@@ -186,3 +203,4 @@ def _join(queue: list[_QueuedSchedule], request: ScheduleRequest, actor: str, re
         queue.append(waiting := _QueuedSchedule(request, actor))
     waiting.replies[1:] = waiting.replies[1:][-MAX_WAITING_CLIENTS:]
     waiting.replies.append(reply)
+    return waiting

@@ -19,6 +19,7 @@ from wattlease.control.power.agenda import Agenda
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
 from wattlease.ledger.entries import EventAmended, ScheduleAnswered
+from wattlease.ledger.event_book import MOST_ACCEPTED
 from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord
 from wattlease.ledger.schedule_views import live_intervals
@@ -66,6 +67,9 @@ class ScheduleTrial:
             raise ProblemError(
                 "over_limit", f"at most {MAX_LIVE_EVENTS} events and intervals can be booked"
             )
+        if self._drafts and events.ledger.events.accepted_count >= MOST_ACCEPTED:
+            why = f"the log has {MOST_ACCEPTED} events and intervals, and keeps each for 13 months"
+            raise ProblemError("over_limit", why)
 
     @property
     def judged(self) -> bool:

@@ -1,1 +1,1 @@
-"""Opening logs that releases before 0.5.0 wrote."""
+"""Giving the entries of earlier formats the effect that they had."""
