@@ -38,3 +38,9 @@ def test_a_period_that_begins_in_the_skipped_hour_keeps_its_length():
     repeat = Repeat(start + timedelta(days=3), zone="Europe/Oslo")
     periods = ReserveRequest("r", 1, start, start + length, 2, 10, repeat=repeat).periods()
     assert {until - since for since, until in periods} == {length}
+
+
+def test_the_first_period_is_in_the_one_of_two_alike_hours_that_was_asked_for():
+    start, end = at("2027-10-31T02:15+01:00"), at("2027-10-31T02:45+01:00")
+    repeat = Repeat(start + timedelta(days=3), zone="Europe/Oslo")
+    assert ReserveRequest("r", 1, start, end, 2, 10, repeat=repeat).periods()[0] == (start, end)

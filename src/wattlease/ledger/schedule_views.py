@@ -63,7 +63,8 @@ def schedule_page(state: State, request: ListSchedules, at: datetime) -> Page[Sc
     page, left = Page[ScheduleView]([], len(names)), INTERVALS_A_PAGE
     for schedule in map(state.schedules.__getitem__, names[request.offset :][: request.limit]):
         page.items.append(schedule_view(state, schedule.answers[-1], at, listed=True))
-        if (left := left - len(schedule.events)) <= 0:
+        left -= len(schedule.events)
+        if left <= 0 and len(page.items) > 1:  # A client reads pages that overlap by one at least.
             break
     return page
 

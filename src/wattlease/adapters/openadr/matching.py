@@ -34,7 +34,8 @@ class Pair(NamedTuple):
     def asked_mw(self) -> float:
         """The window's target, counted as the part's own targets are."""
         part, step = self.part, self.window.step
-        return step.limit_mw or part.baseline_mw - (step.drop_mw or 0) - part.fallen_mw
+        counted_from_mw = part.baseline_mw - part.fallen_mw - part.stacked_mw
+        return step.limit_mw or counted_from_mw - (step.drop_mw or 0)
 
     @property
     def eases(self) -> bool:

@@ -1,17 +1,19 @@
 """Putting the answer to a booking into the log, be it of a reserve or of a standing limit."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Generic
 
 import msgspec
 
 from wattlease.control.decisions import Decisions
+from wattlease.control.power.standby import Claim
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.bookings import Booked
 from wattlease.ledger.entries import Change
 from wattlease.ledger.retention import MOST_BOOKINGS
 from wattlease.model.api import Outcome, Problem, ProblemError, Reply
+from wattlease.model.reserves import MAX_DEADLINES
 from wattlease.model.switching import CLOSED
 
 MAX_WAITING = 8
@@ -26,6 +28,13 @@ def why_closed(snapshot: SiteSnapshot, scope: int) -> str:
     if snapshot.scheduler_silent:
         return "the scheduler's adapter is silent, so its starts could not be held"
     return snapshot.unmetered(scope) or ""
+
+
+def check_deadlines(kind: str, new_s: float, booked: Iterable[Claim]) -> None:
+    deadlines_s = {claim.deadline_s for claim in booked}
+    if new_s not in deadlines_s and len(deadlines_s) >= MAX_DEADLINES:
+        why = f"the booked {kind} have {MAX_DEADLINES} different deadlines: use one of those"
+        raise ProblemError("over_limit", why)
 
 
 @dataclass(eq=False)

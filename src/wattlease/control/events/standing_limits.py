@@ -7,7 +7,7 @@ from functools import partial
 from wattlease.control.arrays import NEVER
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.adapter_watch import AdapterWatch
-from wattlease.control.events.bookings import PendingBookings, why_closed
+from wattlease.control.events.bookings import PendingBookings, check_deadlines, why_closed
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.power import gate
 from wattlease.control.power.admission import drift_w, harm
@@ -108,6 +108,7 @@ class StandingLimits:
         limits = [band.limit for band in self.commitments.standby.bands]
         if len(limits) >= MAX_BOOKED:
             raise ProblemError("over_limit", f"{MAX_BOOKED} standing limits are already booked")
+        check_deadlines("standing limits", new.deadline_s, self.commitments.standby.bands)
         since, until = new.limit.due, new.limit.end
         for at in {since, *(x.due for x in limits if since < x.due < until)}:
             if sum(x.due <= at < x.end for x in limits) >= MAX_AT_ONCE:
