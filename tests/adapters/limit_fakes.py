@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tests.api.fakes import STANDING, STATUS
 from wattlease.api.errors import ApiError
 from wattlease.config import sitefile
+from wattlease.model.api import PlanLimits
 from wattlease.model.standing import StandingLimitRequest
 from wattlease.model.standing_views import LimitReceipt, LimitView
 from wattlease.system.logs import Log
@@ -89,6 +90,8 @@ class LimitCluster:
         self.figures = {"power_mw": 31.9}
         self.latest = {"site": None, "hall": None}
         self.taken = []
+        self.plans = dict.fromkeys(self.latest, (None, ()))
+        self.turn = 0
         self.check_ins, self.adapter = 0, None
         self.sent_at = None
         self.error = None
@@ -123,7 +126,18 @@ class LimitCluster:
         terms = StandingLimitRequest(id, FLOOR_MW, DEADLINE_S, hall={"hall": "hall0"}.get(id))
         latest, owed_mw = self.latest[id], self.limit_mw(id)
         view = replace(STANDING, id=id, request=terms, latest=latest, owed_mw=owed_mw)
-        return replace(view, adapter=self.adapter)
+        return replace(view, adapter=self.adapter, turn=self.turn, plan_number=self.plans[id][0])
+
+    async def standing_limit(self, id):
+        if self.error:
+            raise self.error
+        return replace(self._view(id), plan=self.plans[id][1])
+
+    async def plan_limits(self, id, number, limits):
+        if self.error:
+            raise self.error
+        self.plans[id] = number, PlanLimits(id, number, tuple(limits)).limits
+        return self._view(id)
 
     async def check_in(self, id, adapter):
         if self.error:

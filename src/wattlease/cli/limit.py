@@ -27,6 +27,7 @@ from wattlease.config import quantities
 
 if TYPE_CHECKING:
     from wattlease.model.standing import StandingLimitRequest
+    from wattlease.model.standing_views import StandingLimitView
 
 app = typer.Typer(help="Book a standing limit, and send limits under it.", no_args_is_help=True)
 
@@ -37,7 +38,7 @@ Number = Annotated[
         min=0,
         max=2**53 - 1,
         help="Orders the limits. Give it to make the command safe to run again.",
-        show_default="one more than the latest",
+        show_default="just after the latest",
     ),
 ]
 _time, _when, _power = (partial(typer.Option, metavar=each) for each in ("TIME", "WHEN", "POWER"))
@@ -149,12 +150,18 @@ def _send(
 ) -> None:
     see = f"It may still have been taken: see `wattlease limit show {shlex.quote(name('ID', id))}`."
     with connect(config, undecided=see) as client:
-        if number is None:
-            latest = client.standing_limit(id).latest
-            number = (latest.number or 0) + 1 if latest else 1
-        receipt = client.set_limit(id, limit_mw, number=number, mandatory=mandatory)
+        number, turn = _next_rank(client.standing_limit(id)) if number is None else (number, None)
+        receipt = client.set_limit(id, limit_mw, number=number, mandatory=mandatory, turn=turn)
     show(receipt, output, limit_text.render_receipt)
     raise typer.Exit(Exit.OK if receipt.result == "accepted" else Exit.CONFLICT)
+
+
+def _next_rank(standing: "StandingLimitView") -> tuple[int, int | None]:
+    """A number and a turn that leave the sender its next number, unless an upgrade is under way."""
+    number = standing.latest.number if standing.latest else None
+    if standing.turn is None:
+        return (number or 0) + 1, None
+    return -1 if number is None else number, standing.turn + 1
 
 
 @app.command("show")

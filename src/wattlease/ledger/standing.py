@@ -4,6 +4,7 @@ Only the latest limit is kept, with the few steps that are still owed or have ye
 a record is no larger after a million limits than after a thousand. Times in seconds are Unix times.
 """
 
+from bisect import bisect_right
 from datetime import datetime
 from math import inf
 
@@ -14,9 +15,10 @@ from wattlease.ledger.bookings import too_old
 from wattlease.ledger.limit_rows import LimitRow, Tiers, add_row, summarised
 from wattlease.ledger.limit_steps import OwedStep, split, with_limit
 from wattlease.model.findings import Stretch
-from wattlease.model.standing import StandingLimitRequest
+from wattlease.model.standing import PlannedLimit, StandingLimitRequest
 from wattlease.replication.audit import Audit, Stamp
 
+PLANS_FROM_FORMAT = 6
 KEPT_WHOLE = 40
 """Of the standing limits that are over, so many keep all their rows. The rest keep a summary."""
 JUDGED_AGAIN_S = 10.0
@@ -25,7 +27,7 @@ JUDGED_AGAIN_S = 10.0
 
 class TakenLimit(Struct, frozen=True):
     number: int
-    """Its sender's. A default has that of the limit before it, or -1."""
+    """Its sender's. One that has a `turn` has that of the limit before it, or -1."""
     limit_w: float
     at_s: float
     aim_s: float
@@ -33,12 +35,22 @@ class TakenLimit(Struct, frozen=True):
     due_s: float
     """When it is promised. That is later than `aim_s` only if it arrived late."""
     by_default: bool = False
+    turn: int = 0
+    """From format 6: counts the defaults, planned limits and limits by hand since that number."""
+    by_plan: bool = False
+    sent_s: float = inf
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """Orders all limits: one with a turn comes after the limit that it replaces, and before
+        any other number, so it loses a race with a sender that has just come back."""
+        return self.number, self.turn or int(self.by_default)
 
     @property
     def serial(self) -> int:
-        """Orders all limits: a default comes after the limit that it replaces, and before any
-        other, so it loses a race with a sender that has just come back."""
-        return 2 * self.number + self.by_default
+        """Tells its step from those of other limits."""
+        number, turn = self.rank
+        return 2 * number + turn if turn < 2 else -round(self.at_s * 1e6)
 
     @property
     def step(self) -> OwedStep:
@@ -85,6 +97,8 @@ class StandingRecord(Struct):
     """It is over, and its last second has been judged."""
     adapter: str | None = None
     """The sender that is expected to keep checking in."""
+    plan_number: int | None = None
+    plan: tuple[PlannedLimit, ...] = ()
 
     @property
     def end(self) -> datetime | None:
@@ -106,11 +120,36 @@ class StandingRecord(Struct):
             return inf
         return max(self.start.timestamp(), latest.at_s if latest else -inf) + silence_s
 
+    @property
+    def next_turn(self) -> tuple[int, int]:
+        """The rank of a limit that has no number of its own."""
+        number, turn = self.latest.rank if self.latest else (-1, 0)
+        return number, turn + 1
+
+    def planned_at(self, at_s: float) -> tuple[float, float] | None:
+        """The lower limit that its plan calls for, and when that counts as sent.
+
+        Each is called for one deadline ahead. A limit that has been sent since then overrules it.
+        """
+        latest, deadline_s = self.latest, self.request.deadline_s
+        latest_w = latest.limit_w if latest else inf
+        latest_s = min(latest.sent_s, latest.at_s) if latest else -inf
+        begun, called = (
+            bisect_right(self.plan, until_s, key=lambda each: each.start.timestamp())
+            for until_s in (at_s, at_s + deadline_s)
+        )
+        for each in self.plan[max(begun - 1, 0) : called]:
+            sent_s = max(each.start.timestamp() - deadline_s, each.ordered_at.timestamp())
+            limit_w = inf if each.limit_mw is None else each.limit_mw * 1e6
+            if limit_w < latest_w and (sent_s >= latest_s or (latest and latest.by_plan)):
+                return limit_w, sent_s
+        return None
+
     def is_live(self, at: datetime) -> bool:
         return self.accepted and self.cancelled_at is None and at.timestamp() < self.end_s
 
     def is_news(self, limit: TakenLimit) -> bool:
-        return self.latest is None or limit.serial > self.latest.serial
+        return self.latest is None or limit.rank > self.latest.rank
 
     def steps_at(self, at_s: float) -> list[OwedStep]:
         """If the calendar has been put back, the steps go back with it: what was due stays due."""
@@ -147,6 +186,13 @@ class LimitTaken(_StandingEntry, frozen=True):
     load_w: float
 
 
+class LimitsPlanned(_StandingEntry, frozen=True):
+    """A no-op unless its number is higher than the last plan's."""
+
+    number: int
+    limits: tuple[PlannedLimit, ...]
+
+
 class StandingWatched(_StandingEntry, frozen=True):
     """More seconds have been judged."""
 
@@ -159,7 +205,14 @@ class StandingWatched(_StandingEntry, frozen=True):
     closed: bool
 
 
-StandingChange = StandingAnswered | StandingCancelled | AdapterNamed | LimitTaken | StandingWatched
+StandingChange = (
+    StandingAnswered
+    | StandingCancelled
+    | AdapterNamed
+    | LimitTaken
+    | LimitsPlanned
+    | StandingWatched
+)
 
 
 class StandingBook:
@@ -179,6 +232,9 @@ class StandingBook:
                 self._audit(stamp, "standing limit cancelled", change.id)
             case LimitTaken() as taken, StandingRecord() as record if record.is_live(stamp.at):
                 self._take(record, taken, stamp)
+            case LimitsPlanned(number=number, limits=limits), StandingRecord() as record:
+                if record.plan_number is None or number > record.plan_number:
+                    record.plan_number, record.plan = number, limits
             case AdapterNamed(adapter=adapter), StandingRecord() as record:
                 record.adapter = adapter
                 if adapter is None:
@@ -222,7 +278,7 @@ class StandingBook:
             self._close(record)
 
     def _close(self, record: StandingRecord) -> None:
-        record.closed, record.steps, record.watch = True, [], None
+        record.closed, record.steps, record.watch, record.plan = True, [], None, ()
         del self.open[record.request.id]
         over = (x for x in self._records.values() if x.closed and x.rows)
         ranked = sorted(over, key=lambda x: x.end_s)

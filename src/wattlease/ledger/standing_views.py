@@ -45,6 +45,7 @@ def standing_view(
         total=_span(record.total) if record.total else None,
         evidence=record.findings,
         adapter=record.adapter,
+        plan_number=record.plan_number,
     )
 
 
@@ -67,6 +68,7 @@ def limit_view(record: StandingRecord, limit: TakenLimit) -> LimitView:
         due=_instant(limit.due_s),
         set_by=record.set_by,
         by_default=limit.by_default,
+        by_plan=limit.by_plan,
     )
 
 

@@ -14,12 +14,23 @@ ADAPTER_SILENT_S = 4 * CHECK_IN_S
 """An adapter checks in this often, and counts as silent once it has missed three in a row."""
 MAX_AT_ONCE = 16
 """Each one that stands adds an entry to the log every few seconds, and keeps a report."""
+MAX_PLANNED = 1001
+"""In one plan: 500 limits, each with a gap on either side."""
 MEAN_S = 30
 """In no span this long may the mean power be over the mean of what was owed."""
 
 LimitMegawatts = Annotated[float, Meta(ge=0, le=1e5)]
 LimitNumber = Annotated[int, Meta(ge=0, lt=2**53)]
 """Any JSON reader holds these exactly. A Unix time in microseconds fits."""
+
+
+class PlannedLimit(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """A limit that has been ordered for later. It lasts until the next one's start."""
+
+    start: Zoned
+    limit_mw: LimitMegawatts | None
+    ordered_at: Zoned
+    """It is due at its start, or one deadline after this if that is later."""
 
 
 class StandingLimitRequest(Struct, frozen=True, forbid_unknown_fields=True):

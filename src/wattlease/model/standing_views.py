@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec import Struct
 
 from wattlease.model.findings import Stretch, Verdict
-from wattlease.model.standing import StandingLimitRequest
+from wattlease.model.standing import PlannedLimit, StandingLimitRequest
 
 StandingState = Literal["refused", "booked", "standing", "ended", "cancelled"]
 
@@ -26,6 +26,8 @@ class LimitView(Struct):
     set_by: str
     by_default: bool = False
     """The sender fell silent, and this is the booking's `default_mw`."""
+    by_plan: bool = False
+    """The leader took it from the sender's plan."""
 
 
 class LimitReceipt(Struct):
@@ -95,6 +97,12 @@ class StandingLimitView(Struct):
     """The program that sends its limits, if that has ever checked in."""
     adapter_silent: bool = False
     """It has stopped checking in, so the grid's limits may not be arriving."""
+    turn: int | None = None
+    """How many limits have followed the latest number with none of their own. None while an upgrade
+    holds format 5 in use, in which neither a turn nor a plan can be sent."""
+    plan_number: int | None = None
+    plan: tuple[PlannedLimit, ...] = ()
+    """The limits that are ordered for later. Only a read of this one standing limit has them."""
 
 
 class LimitReport(Struct):

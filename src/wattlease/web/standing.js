@@ -115,8 +115,10 @@ export class StandingPanel {
       const title = limit.limit_mw === null ? `Lift the limit of ${quoted(id)}?` : `Limit ${quoted(id)} to ${power(limit.limit_mw)}?`;
       ask({ title, effect: "It stands until the next limit, from any sender.", yes: "Send it" }, () =>
         this.#change(id, async () => {
-          const number = ((await get(pathOf(id))).latest?.number ?? 0) + 1;
-          return receiptOutcome(await post(`${pathOf(id)}/limit`, { number, ...limit }));
+          const { latest, turn = null } = await get(pathOf(id));
+          // A turn leaves the sender its next number. None can be sent during an upgrade.
+          const rank = turn === null ? { number: (latest?.number ?? 0) + 1 } : { number: latest?.number ?? -1, turn: turn + 1 };
+          return receiptOutcome(await post(`${pathOf(id)}/limit`, { ...rank, ...limit }));
         }),
       );
     } catch (error) {

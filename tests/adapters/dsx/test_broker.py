@@ -14,6 +14,7 @@ from wattlease.adapters.dsx.adapter import DsxAdapter
 from wattlease.adapters.dsx.broker import BrokerSession
 from wattlease.adapters.dsx.settings import read
 from wattlease.adapters.dsx.signing import FlexKeys
+from wattlease.api.errors import ApiError
 
 pytestmark = [pytest.mark.full, pytest.mark.realtime]
 
@@ -126,3 +127,16 @@ def test_refused_messages_do_not_pass_for_an_endless_backlog(tmp_path):
     sender, cluster = Sender(tmp_path), LimitCluster()
     with sender.broker(), sender.connected() as publish, adapter(sender, cluster, Lines()):
         until(lambda: publish(b"not JSON") and cluster.check_ins > 1)
+
+
+def test_the_broker_keeps_an_order_until_the_log_has_it(tmp_path):
+    sender, cluster = Sender(tmp_path), LimitCluster()
+    with sender.broker(), sender.connected() as publish:
+        cluster.error = ApiError("unavailable", "no leader")
+        with adapter(sender, cluster, lines := Lines()):
+            until(lambda: lines.of("subscribed"))
+            publish(sender.command(target(25)))
+            until(lambda: lines.of("message_taken"))
+        cluster.error = None
+        with adapter(sender, cluster, Lines(), state="empty"):
+            until(lambda: cluster.taken == [25])

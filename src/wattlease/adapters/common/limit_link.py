@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.site import Site
-from wattlease.model.standing import CHECK_IN_S
+from wattlease.model.standing import CHECK_IN_S, PlannedLimit
 from wattlease.model.standing_views import LimitReceipt, LimitView, StandingLimitView
 from wattlease.model.views import Status
 from wattlease.system import clock
@@ -66,6 +66,7 @@ class LimitLink:
         self._peaks_mw = _peaks_mw(site)
         self._readings: dict[str, LimitReading] = {}
         self._receipts: dict[str, tuple[float, LimitView]] = {}
+        self.has_answered = False
 
     def reading(self, id: str) -> LimitReading | None:
         """None before the cluster has answered, and if it has no such live standing limit."""
@@ -89,6 +90,13 @@ class LimitLink:
         sent = {"id": id, "number": number, "limit_mw": limit_mw}
         self._log(f"limit_{receipt.result}", **sent, firm_mw=latest.firm_mw, due=latest.due)
         return receipt
+
+    async def read_plan(self, id: str) -> StandingLimitView:
+        return await self._client.standing_limit(id)
+
+    async def send_plan(self, id: str, number: int, limits: Sequence[PlannedLimit]) -> bool:
+        """Whether the log has this plan, and no later one. Raises `ApiError`."""
+        return (await self._client.plan_limits(id, number, limits)).plan_number == number
 
     async def run(self) -> None:
         await self._client.warm()
@@ -123,6 +131,7 @@ class LimitLink:
             return
         ours = (standing for standing in status.standing_limits if standing.id in self._ids)
         self._readings = {x.id: self._read(x, status, asked_at) for x in ours}
+        self.has_answered = True
         # An old receipt gives way, since a cluster that is restored from a backup can go back.
         self._receipts = {id: x for id, x in self._receipts.items() if x[0] + STALE_S > asked_at}
         if missing := [id for id in self._ids if id not in self._readings]:
@@ -132,13 +141,15 @@ class LimitLink:
         hall = standing.request.hall
         powers_mw = {None: status.power_mw} | {each.name: each.power_mw for each in status.halls}
         power_mw = powers_mw.get(hall, 0.0)
+        own_mw = next((each.estimated_mw for each in status.halls if each.name == hall), None)
+        estimated_mw = status.estimated_mw if own_mw is None else own_mw
         return LimitReading(
             standing=standing,
             latest=standing.latest,
             at=status.at,
             power_mw=power_mw,
             peak_mw=self._peaks_mw.get(hall, self._peaks_mw[None]),
-            measured=hall in powers_mw and status.estimated_mw <= MOST_ESTIMATED_SHARE * power_mw,
+            measured=hall in powers_mw and estimated_mw <= MOST_ESTIMATED_SHARE * power_mw,
             steady=status.steady,
             fresh_until=-math.inf if status.leader_fault else asked_at + STALE_S,
         )

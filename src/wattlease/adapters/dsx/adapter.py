@@ -12,11 +12,13 @@ from wattlease.adapters.common.limit_link import LimitLink, LimitReading
 from wattlease.adapters.dsx import messages
 from wattlease.adapters.dsx.breaches import breach_alert, judge_breach
 from wattlease.adapters.dsx.broker import BrokerSession
+from wattlease.adapters.dsx.logged_plan import LoggedPlan
 from wattlease.adapters.dsx.power_state import FeedRamp, feed_state
+from wattlease.adapters.dsx.replays import ReplayGuard
 from wattlease.adapters.dsx.settings import DsxSettings
 from wattlease.adapters.dsx.signing import FlexKeys
 from wattlease.adapters.dsx.state_file import FlexState
-from wattlease.adapters.dsx.timeline import FeedTimeline, TargetOrigin
+from wattlease.adapters.dsx.timeline import FeedTimeline, TargetOrigin, is_looser
 from wattlease.client.asynchronous import ApiError
 from wattlease.system.logs import Log
 
@@ -47,6 +49,11 @@ class DsxAdapter:
         self._state.write(self.folder)
         self._ramps = {tag: FeedRamp() for tag in tags}
         self._wakers = {tag: asyncio.Event() for tag in tags}
+        self._plans = {tag: LoggedPlan(self.link, id) for tag, id in tags.items()}
+        self._replays = ReplayGuard(self.folder, self.settings.reused_signatures, self.log)
+        self._received = 0
+        self._logged = dict.fromkeys(tags, -1)
+        """By feed: how many of the messages received so far have their effect in the log."""
         self._compared: set[str] = set()
         """The feeds whose file has been held against the cluster's limit."""
         self._untaken: set[str] = set()
@@ -72,10 +79,13 @@ class DsxAdapter:
         while await self._wakers[tag].wait():
             self._wakers[tag].clear()
             await self.dispatch(tag)
+            self.broker.acknowledge(min(self._logged.values()))
 
     def receive(self, topic: str, payload: bytes) -> float | None:
         """Takes all of a message or none of it. Returns its Unix time, unless it is refused."""
-        now_s = self.calendar()
+        now_s, self._received = self.calendar(), self._received + 1
+        for waker in self._wakers.values():
+            waker.set()
         try:
             command = messages.read_command(topic, payload, self.keys, now_s)
             ours = {tag: new for tag in self._timelines if (new := command.for_feed(tag))}
@@ -84,6 +94,8 @@ class DsxAdapter:
                 for tag, new in ours.items()
                 if (timeline := self._timelines[tag].taking(new, now_s)) is not self._timelines[tag]
             }
+            loosens = (is_looser(new, self._timelines[tag], now_s) for tag, new in changed.items())
+            self._replays.admit(command, changes=bool(changed), loosens=any(loosens))
         except ValueError as error:
             self.log("message_refused", topic=topic, why=str(error)[:LONGEST_CAUSE])
             return None
@@ -92,23 +104,38 @@ class DsxAdapter:
             self._save()
             self.log("message_taken", id=command.origin.id, feeds=list(changed))
             self._newly_set.update(changed)
-            for tag in changed:
-                self._wakers[tag].set()
+            self._reported_s = -math.inf
         else:
             why = "it is a repeat, or too late" if ours else "it names no feed of dsx.feeds"
             self.log("message_ignored", id=command.origin.id, why=why)
         return command.origin.time_us / 1e6
 
     async def dispatch(self, tag: str) -> None:
+        """Puts the feed's present limit into the log, and then its targets to come."""
+        id, plan, received = self.settings.feeds[tag], self._plans[tag], self._received
+        try:
+            if reading := self.link.reading(id):
+                await plan.refresh(reading)
+                await self._send_limit(tag, reading)
+                await plan.log(self._timelines[tag].since(self.calendar()))
+        except ApiError as error:
+            self.log.rarely("limit_not_taken", id=id, why=error.message)
+        else:
+            # A feed that is not booked has nothing to log, and must hold up no other.
+            if self.link.has_answered and not (reading and tag in self._untaken):
+                self._logged[tag] = received
+
+    async def _send_limit(self, tag: str, reading: LimitReading) -> None:
         """Sends the limit that the feed's targets call for, unless the cluster has it already.
 
         It raises none while the broker may hold a message, which could extend the present target.
         """
-        id = self.settings.feeds[tag]
-        if (reading := self.link.reading(id)) is None:
-            return
-        deadline_s = reading.standing.request.deadline_s
+        id, deadline_s = self.settings.feeds[tag], reading.standing.request.deadline_s
         known = self._compared_with(tag, reading)
+        latest = reading.latest
+        # By a clock that is behind the leader's, its target would not be called for yet.
+        if latest and latest.by_plan and self.calendar() >= latest.taken_at.timestamp():
+            known = known.lowered(latest.limit_mw or 0.0, reading.number)
         timeline = known.advanced(self.calendar(), deadline_s, reading.number)
         limit = timeline.limit
         rises = limit and reading.limit_mw is not None and limit.limit_mw > reading.limit_mw
@@ -120,23 +147,22 @@ class DsxAdapter:
             return
         limit_mw = limit.limit_mw if math.isfinite(limit.limit_mw) else None
         sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
-        try:
-            self._untaken.add(tag)
-            receipt = await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
-        except ApiError as error:
-            self.log.rarely("limit_not_taken", id=id, why=error.message)
-        else:
-            if receipt.latest.number == limit.number:
-                self._untaken.discard(tag)
+        self._untaken.add(tag)
+        receipt = await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
+        if receipt.latest.number == limit.number:
+            self._untaken.discard(tag)
 
     def _compared_with(self, tag: str, reading: LimitReading) -> FeedTimeline:
         """If our file is lost or old, the cluster has a limit that is newer than all in it.
 
         That shows at the first reading. A limit that outranks ours later is another sender's.
+        If the log has a plan, that says what the file lacks, and nothing has to be guessed.
         """
         timeline, latest = self._timelines[tag], reading.latest
         is_first = tag not in self._compared
         self._compared.add(tag)
+        if is_first and (logged := self._plans[tag].targets):
+            timeline, is_first = timeline.recovering(logged, self.calendar()), False
         if timeline.limit and timeline.limit.number == reading.number:
             self._untaken.discard(tag)
         if latest is None or not timeline.is_behind(reading.number):
@@ -162,17 +188,21 @@ class DsxAdapter:
 
     def _report_status(self, readings: dict[str, LimitReading]) -> None:
         now_s = self.calendar()
+        logged = {tag for tag in readings if self._logged[tag] == self._received}
         events = {
-            tag: "target_set" if tag in self._newly_set else self._ramps[tag].event(reading)
+            tag: "target_set"
+            if tag in self._newly_set & logged
+            else self._ramps[tag].event(reading)
             for tag, reading in readings.items()
         }
         if not any(events.values()) and 0 <= now_s - self._reported_s < HEARTBEAT_S - TICK_S:
             return
-        self._newly_set -= events.keys()
+        self._newly_set -= logged
         self._reported_s = now_s
         feeds = {}
         for tag, reading in readings.items():
-            targets = self._timelines[tag].since(now_s)
+            present, *later = self._timelines[tag].since(now_s)
+            targets = [present, *(later if tag in logged else self._plans[tag].among(later))]
             feeds[tag] = feed_state(targets, reading, self._ramps[tag], events[tag] or "periodic")
         at = min(reading.at for reading in readings.values())
         cause = max((x.newest for x in self._timelines.values()), key=lambda x: x.time_us)

@@ -2,7 +2,9 @@
 
 import asyncio
 import sys
+import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
@@ -43,8 +45,15 @@ class BrokerSession:
         self._unheard: list[str] = []
         """The topics to which the broker has yet to grant a subscription."""
         self._was_refused = False
+        self._delivered = 0
+        self._unacknowledged: deque[tuple[int, MQTTMessage]] = deque()
+        """Of this connection, each with its place among all that have been delivered."""
+        self._acknowledging = threading.Lock()
         self._mqtt = mqtt = Client(
-            CallbackAPIVersion.VERSION2, f"wattlease-{settings.agent}", clean_session=False
+            CallbackAPIVersion.VERSION2,
+            f"wattlease-{settings.agent}",
+            clean_session=False,
+            manual_ack=True,
         )
         files = settings.ca_file, settings.cert_file, settings.key_file
         mqtt.tls_set_context(grid_context("dsx", folder, files, server=False))
@@ -69,14 +78,33 @@ class BrokerSession:
         """With no connection, it is sent when there is one again."""
         self._mqtt.publish(topic, payload, qos)
 
+    def acknowledge(self, count: int) -> None:
+        """The broker may forget the first so many of all the messages that it has delivered."""
+        with self._acknowledging:
+            self._note_held_messages()
+            while self._unacknowledged and self._unacknowledged[0][0] <= count:
+                _, message = self._unacknowledged.popleft()
+                self._mqtt.ack(message.mid, message.qos)
+
+    def _note_held_messages(self) -> None:
+        """Behind a message that waits for the log, the broker may be building a new backlog."""
+        if self._unacknowledged:
+            waited_s = time.monotonic() - self._unacknowledged[0][1].timestamp
+            if waited_s > (KEEP_ALIVE_S if self.is_caught_up else RECONNECT_S / 2):
+                self.is_caught_up, self._had_backlog, self._connected_s = False, True, time.time()
+
     async def run(self, receive: Callable[[str, bytes], float | None]) -> None:
-        """Calls `receive` in the event loop. The broker keeps a message until that has returned.
+        """Calls `receive` in the event loop. The broker keeps a message until it is acknowledged.
 
         `receive` gives the message's Unix time, by which a new one is told from the backlog.
         """
         loop = asyncio.get_running_loop()
 
         async def deliver(message: MQTTMessage) -> None:
+            with self._acknowledging:
+                self._delivered += 1
+                if message.qos:
+                    self._unacknowledged.append((self._delivered, message))
             sent_s = receive(message.topic, bytes(message.payload))
             may_be_old = sent_s is None or sent_s < self._connected_s
             if may_be_old and time.time() < self._connected_s + LONGEST_BACKLOG_S:
@@ -111,6 +139,8 @@ class BrokerSession:
 
     def _disconnected(self) -> None:
         self.is_caught_up = self._was_refused = False
+        with self._acknowledging:
+            self._unacknowledged.clear()  # The broker sends them again.
         self._log.rarely("broker_disconnected")
 
     def _subscribe(self) -> None:
@@ -137,7 +167,9 @@ class BrokerSession:
             self._mqtt.unsubscribe(agent_topic(self._settings.agent, STATUS))
 
     def _round_trip_ended(self) -> None:
-        self.is_caught_up = not (self._had_backlog or self._unheard)
+        with self._acknowledging:
+            self._note_held_messages()
+            self.is_caught_up = not (self._had_backlog or self._unheard)
 
     def _read_token(self) -> None:
         if self._settings.token_file:

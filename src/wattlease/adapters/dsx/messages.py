@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from wattlease.adapters.common.limit_link import MAX_MW
-from wattlease.adapters.dsx.signing import FlexKeys
+from wattlease.adapters.dsx.signing import FlexKeys, SignedData
 from wattlease.adapters.dsx.timeline import LoadTarget, TargetOrigin
 from wattlease.model.jobs import Name
 from wattlease.model.reserves import Zoned
@@ -40,6 +40,7 @@ class FlexCommand(NamedTuple):
     origin: TargetOrigin
     targets: list[tuple[list[str], LoadTarget]]
     """Each with the tags of its feeds. With none, it is for every feed."""
+    signed: SignedData
 
     def for_feed(self, tag: str) -> list[LoadTarget]:
         return [target for tags, target in self.targets if not tags or tag in tags]
@@ -100,16 +101,16 @@ def read_command(topic: str, payload: bytes, keys: FlexKeys, now_s: float) -> Fl
         raise ValueError(f"it has {len(payload)} bytes, and the most is {MAX_BYTES}")
     try:
         event = msgspec.json.decode(payload, type=_CloudEvent)
-        data = msgspec.json.decode(_verified(event, topic, keys), type=_SetLoadTarget)
+        signed = _verified(event, topic, keys)
+        data = msgspec.json.decode(signed.data, type=_SetLoadTarget)
     except RecursionError:
         raise ValueError("its JSON is nested too deeply") from None
     origin = _origin(event, now_s)
-    return FlexCommand(
-        origin, [(each.feed_tags or [], _target(each, origin, now_s)) for each in data.targets]
-    )
+    targets = [(each.feed_tags or [], _target(each, origin, now_s)) for each in data.targets]
+    return FlexCommand(origin, targets, signed)
 
 
-def _verified(event: _CloudEvent, topic: str, keys: FlexKeys) -> bytes:
+def _verified(event: _CloudEvent, topic: str, keys: FlexKeys) -> SignedData:
     sender = event.source.removeprefix("//grid/v1/isv/")
     if topic != command_topic(sender):
         raise ValueError(f"its source, {event.source!r}, is not the sender that its topic names")

@@ -1,6 +1,6 @@
 """The site file's `[dsx]` table."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -11,6 +11,8 @@ from wattlease.model.site import Site
 
 Identifier = Annotated[str, Meta(max_length=200, pattern=r"^[^/+#\x00-\x20]+\Z")]
 """It is one level of an MQTT topic."""
+ReusePolicy = Literal["refuse", "lower", "obey"]
+"""What a new message may do if an earlier one had its signature."""
 
 
 class DsxSettings(Struct, frozen=True):
@@ -28,6 +30,8 @@ class DsxSettings(Struct, frozen=True):
     token_file: str | None = None
     key_id: Name | None = None
     """The `kid` of our signatures. By default it is `agent`."""
+    reused_signatures: ReusePolicy | None = None
+    """By default `lower` for ES256, and `obey` for RS256, which signs the same data alike."""
 
 
 def read(site: Site) -> DsxSettings:

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
@@ -14,6 +15,13 @@ from wattlease.system.files import read_private
 
 LEAST_RSA_BITS = 2048
 """RFC 7518 requires it."""
+
+
+class SignedData(NamedTuple):
+    data: bytes
+    algorithm: str
+    fingerprint: bytes
+    """The start of its signature. Anyone can change the second half of an ES256 one."""
 
 
 class FlexKeys:
@@ -30,11 +38,12 @@ class FlexKeys:
     def sign(self, data: bytes) -> str:
         return self._jws.encode(data, self._own, self._own.algorithm_name, self._header)
 
-    def verify(self, sender: str, signed: str) -> bytes:
-        """The data. The key decides the algorithm, whatever the signature's header claims."""
+    def verify(self, sender: str, signed: str) -> SignedData:
+        """The key decides the algorithm, whatever the signature's header claims."""
         for key in self._senders.get(sender, ()):
             with suppress(PyJWTError):
-                return bytes(self._jws.decode(signed, key, [key.algorithm_name]))
+                parts = self._jws.decode_complete(signed, key, [key.algorithm_name])
+                return SignedData(parts["payload"], key.algorithm_name, parts["signature"][:16])
         raise ValueError(f"its data is not signed by a key that dsx.senders gives for {sender!r}")
 
 

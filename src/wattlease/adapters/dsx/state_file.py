@@ -1,4 +1,4 @@
-"""What the adapter keeps through a restart. The cluster has only the limit that is in force."""
+"""What the adapter keeps through a restart. The log has the targets, but not their messages."""
 
 from pathlib import Path
 

@@ -95,6 +95,22 @@ class FeedTimeline(Struct, frozen=True):
             return self
         return replace(self, targets=tuple(targets), seen=self._seen_with(origin))
 
+    def recovering(self, logged: Sequence[LoadTarget], now_s: float) -> "FeedTimeline":
+        """With those targets of the cluster's plan that a lost or old file lacks."""
+        targets = self.since(now_s)
+        for target in logged:
+            targets = _overlaid(targets, target, wins_ties=False)
+        newest = max((target.origin for target in targets), key=lambda each: each.time_us)
+        seen = self._seen_with(newest) if newest.time_us > self.newest.time_us else self.seen
+        return FeedTimeline(tuple(targets), seen, self.limit)
+
+    def lowered(self, limit_mw: float, number: int) -> "FeedTimeline":
+        """The leader has taken this limit from our plan, so it is for us to end."""
+        last = self.limit or NumberedLimit(number, limit_mw, 0.0, TargetOrigin())
+        if self.limit and (last.number > number or last.limit_mw == limit_mw):
+            return self
+        return replace(self, limit=replace(last, limit_mw=limit_mw))
+
     def is_behind(self, number: int) -> bool:
         """Whether the cluster's latest number shows a message of which this has no record."""
         return number >= (self.limit.number + NUMBER_GAP if self.limit else LEAST_TIME_US)
@@ -148,6 +164,17 @@ class FeedTimeline(Struct, frozen=True):
         number = max(newest.time_us, last.number + NUMBER_GAP if last else 0)
         limit = NumberedLimit(number, target.limit_mw, min(sent_s, now_s), newest)
         return FeedTimeline(targets, self.seen, limit)
+
+
+def is_looser(new: FeedTimeline, old: FeedTimeline, now_s: float) -> bool:
+    """Whether it allows more at any moment from now on."""
+    news, olds = new.since(now_s), old.since(now_s)
+    while news and olds:
+        if news[0].limit_mw > olds[0].limit_mw:
+            return True
+        end_s = min(news[0].end_s, olds[0].end_s)
+        news, olds = (x[1:] if x[0].end_s == end_s else x for x in (news, olds))
+    return False
 
 
 def _overlaid(

@@ -68,7 +68,7 @@ class LimitDesk:
         record, now = self._standing(request.id, snapshot.now), snapshot.now
         _check_floor(request, record)
         sent_s = request.sent_at.timestamp() if request.sent_at else NEVER
-        limit = self._limit(record, request.number, _limit_w(request), sent_s, snapshot)
+        limit = self._limit(record, _rank(request), _limit_w(request), sent_s, snapshot)
         if not record.is_news(limit):
             reply(_receipt(request, record))
             return
@@ -76,7 +76,7 @@ class LimitDesk:
             raise ProblemError("unavailable", f"{MAX_UNLOGGED} limits are on their way to the log")
         # One that an unlogged limit has overtaken sheds nothing. It still goes through the log, so
         # that it is called superseded only once the other is there.
-        overtaken = any(x.serial >= limit.serial for at, x in self._unlogged if at == request.id)
+        overtaken = any(x.rank >= limit.rank for at, x in self._unlogged if at == request.id)
         self._unlogged.append(
             pending := (request.id, replace(limit, limit_w=NEVER) if overtaken else limit)
         )
@@ -95,19 +95,25 @@ class LimitDesk:
         self._commitments.follow_standing(now)
 
     def tick(self, snapshot: SiteSnapshot) -> None:
-        """Each round: log the default of each standing limit whose sender has fallen silent."""
-        at = self._clock.calendar(snapshot.now)
-        for name, record in self._ledger.standing.open.items():
-            if record.default_s > at.timestamp() or not record.is_live(at):
-                continue
-            default_w, latest = (record.request.default_mw or 0.0) * 1e6, record.latest
-            listening = snapshot.now < self.bookings.since + HEARING_S
-            if latest and default_w > latest.limit_w and listening:
-                continue
-            number = latest.number if latest else -1
-            limit = self._limit(record, number, default_w, record.default_s, snapshot)
-            entry = self._entry(record, replace(limit, by_default=True), snapshot)
-            self._decisions.decide(("default", name), entry, THE_CLUSTER)
+        """Each round: log the limits that no sender has to send."""
+        for record in self._ledger.standing.live(self._clock.calendar(snapshot.now)):
+            if limit := self._planned(record, snapshot) or self._default(record, snapshot):
+                entry = self._entry(record, limit, snapshot)
+                self._decisions.decide(("own limit", record.request.id), entry, THE_CLUSTER)
+
+    def _planned(self, record: StandingRecord, snapshot: SiteSnapshot) -> TakenLimit | None:
+        if planned := record.planned_at(self._clock.seconds(snapshot.now)):
+            return replace(self._limit(record, record.next_turn, *planned, snapshot), by_plan=True)
+        return None
+
+    def _default(self, record: StandingRecord, snapshot: SiteSnapshot) -> TakenLimit | None:
+        if record.default_s > self._clock.seconds(snapshot.now):
+            return None
+        default_w, latest = (record.request.default_mw or 0.0) * 1e6, record.latest
+        if latest and default_w > latest.limit_w and snapshot.now < self.bookings.since + HEARING_S:
+            return None
+        limit = self._limit(record, record.next_turn, default_w, record.default_s, snapshot)
+        return replace(limit, by_default=True)
 
     def _standing(self, name: str, now: LeaseTime) -> StandingRecord:
         if (record := self._ledger.state.standing_limits.get(name)) is None:
@@ -122,7 +128,7 @@ class LimitDesk:
     def _limit(
         self,
         record: StandingRecord,
-        number: int,
+        rank: tuple[int, int],
         limit_w: float,
         sent_s: float,
         snapshot: SiteSnapshot,
@@ -137,7 +143,8 @@ class LimitDesk:
         late = aim_s < at_s + needed_s and not self._is_firm(
             record, limit_w, aim_s - at_s, snapshot
         )
-        return TakenLimit(number, limit_w, at_s, aim_s, at_s + needed_s if late else aim_s)
+        due_s = at_s + needed_s if late else aim_s
+        return TakenLimit(rank[0], limit_w, at_s, aim_s, due_s, turn=rank[1], sent_s=sent_s)
 
     def _is_firm(
         self, record: StandingRecord, limit_w: float, left_s: float, snapshot: SiteSnapshot
@@ -152,6 +159,10 @@ class LimitDesk:
     ) -> LimitTaken:
         scope = snapshot.inventory.scope(record.request.hall)
         return LimitTaken(record.request.id, limit, self.bookings.baselines.load_w(snapshot, scope))
+
+
+def _rank(request: SetLimit) -> tuple[int, int]:
+    return request.number, request.turn or 0
 
 
 def _limit_w(request: SetLimit) -> float:
@@ -170,9 +181,9 @@ def _check_floor(request: SetLimit, record: StandingRecord) -> None:
 def _receipt(request: SetLimit, record: StandingRecord) -> Outcome:
     """The answer to a limit, once the log has it or a later one."""
     name, number, latest = request.id, request.number, record.latest
-    if latest is None or latest.number < number:
+    if latest is None or latest.rank < _rank(request):
         return Problem("conflict", f"standing limit {name!r} ended before it took this limit")
-    is_latest = latest.number == number and not latest.by_default
+    is_latest = latest.rank == _rank(request) and not (latest.by_default or latest.by_plan)
     if is_latest and latest.limit_w != _limit_w(request):
         return Problem("conflict", f"another limit has number {number}: give a higher number")
     view = limit_view(record, latest)

@@ -18,7 +18,7 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.remedies import Remedy
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.standing import StandingAnswered, StandingRecord
+from wattlease.ledger.standing import PLANS_FROM_FORMAT, StandingAnswered, StandingRecord
 from wattlease.ledger.standing_views import standing_view
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
@@ -95,6 +95,8 @@ class StandingLimits:
             return standing_view(record, at)
         view = standing_view(record, at, self._reach_w(record, snapshot))
         view.adapter_silent = self.adapters.is_silent(record, snapshot.now)
+        if self.ledger.state.format >= PLANS_FROM_FORMAT:
+            view.turn = record.latest.rank[1] if record.latest else 0
         return view
 
     def live_views(self, snapshot: SiteSnapshot, at: datetime) -> list[StandingLimitView]:
