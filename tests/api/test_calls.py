@@ -1,6 +1,7 @@
 """How a change gets its id and expiry between the client and the leader."""
 
 import time
+from statistics import median
 
 import pytest
 
@@ -76,3 +77,12 @@ def test_what_was_read_before_or_just_after_a_stall_is_turned_away():
         assert raised.value.undecided
     now += DRAIN_S
     watch.check(now)
+
+
+def test_every_copy_of_a_call_is_dated_by_its_first_try(cluster):
+    for controller in cluster.controllers:
+        controller.answer, controller.ahead_s = lambda _: Problem("unavailable", "no leader"), 3600
+    began_s = time.time() + 3600
+    with Client(cluster.profile("operator"), timeout_s=4) as client, pytest.raises(ApiError):
+        client.cancel_job("j")
+    assert began_s - 0.1 < median(call.sent_s for call in calls(cluster)) < began_s + 1

@@ -80,3 +80,10 @@ def test_a_coarser_report_does_not_replace_one_that_was_saved(run, cluster, tmp_
     assert f"kept {table}" in result.stderr.replace("\n", "")
     assert len(table.read_text().split("\n")) == 2 + len(SPANS)
     assert "Every limit was kept" in page.read_text() and STANDING.id not in page.read_text()
+
+
+@pytest.mark.parametrize(("latest", "number"), [(LIMIT, 7), (None, -1)])
+def test_after_an_upgrade_a_limit_takes_a_turn_and_no_number(run, cluster, latest, number):  # noqa: F811
+    script(cluster, GetStandingLimit=replace(STANDING, latest=latest, turn=0))
+    assert run("limit lift feed").exit_code == Exit.OK
+    assert set(asked(cluster, api.SetLimit)) == {api.SetLimit("feed", number, None, turn=1)}

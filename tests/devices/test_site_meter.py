@@ -3,7 +3,7 @@
 import asyncio
 import random
 import struct
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 from pymodbus.server import ModbusTcpServer
@@ -160,3 +160,29 @@ def test_what_is_plausible_follows_the_inventory():
             return await trusted_w(meter)
 
     assert asyncio.run(run()) == 38e6
+
+
+@pytest.mark.parametrize(("sockets", "frees_them"), [(4, False), (1, True)])
+def test_a_meters_sockets_are_not_used_up_and_its_only_one_is_not_held(sockets, frees_them):
+    taken = set()
+
+    async def serve(reader, writer):
+        with closing(writer):
+            if len(taken) < sockets:
+                taken.add(writer)
+                while asked := await reader.read(12):
+                    writer.write(asked[:4] + struct.pack(">H2sBf", 7, asked[6:8], 4, 38_000))
+                if frees_them:
+                    taken.remove(writer)
+
+    async def run():
+        gateway = await asyncio.start_server(serve, "127.0.0.1", port := free_port())
+        async with gateway, metered(address=f"127.0.0.1:{port}", timeout_s=2) as (_, meter):
+            for _ in range(2 * TRUST_READINGS):
+                with suppress(DeviceError):
+                    await meter.read_w()
+                while sockets == 1 and taken:
+                    await asyncio.sleep(0.01)
+            return await meter.read_w()
+
+    assert asyncio.run(asyncio.wait_for(run(), 60)) == 38e6

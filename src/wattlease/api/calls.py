@@ -9,7 +9,7 @@ import msgspec
 from blake3 import blake3
 
 from wattlease.api.errors import ApiError
-from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER
+from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, WAITED_HEADER
 from wattlease.model.api import Request
 from wattlease.model.calls import LONGEST_CALL_S, Call
 
@@ -26,13 +26,19 @@ DRAIN_S = 0.5
 def call_of(request: Request, token: str, headers: Mapping[str, str], now_s: float) -> Call:
     name = getattr(request, "attempt", "") or headers.get(CALL_HEADER) or secrets.token_hex()
     identity = msgspec.json.encode((token, name.encode(errors="surrogateescape"), request))
-    try:
-        expires_s = float(headers.get(EXPIRES_HEADER, now_s + UNSTATED_S))
-    except ValueError:
-        expires_s = math.nan
-    if math.isnan(expires_s):
+    if math.isnan(expires_s := _number(headers.get(EXPIRES_HEADER, now_s + UNSTATED_S))):
         raise ApiError("invalid", f"{EXPIRES_HEADER} must be a time, in seconds since 1970")
-    return Call(blake3(identity).hexdigest(KEY_BYTES), min(expires_s, now_s + LONGEST_CALL_S))
+    if not 0 <= (waited_s := _number(headers.get(WAITED_HEADER, 0))) < now_s:
+        raise ApiError("invalid", f"{WAITED_HEADER} must be a number of seconds, from 0 up")
+    key = blake3(identity).hexdigest(KEY_BYTES)
+    return Call(key, min(expires_s, now_s + LONGEST_CALL_S), now_s - waited_s)
+
+
+def _number(text: str | float) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        return math.nan
 
 
 class StallWatch:

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from collections import Counter
 from collections.abc import Coroutine
 from contextlib import ExitStack, suppress
 
@@ -19,6 +20,8 @@ from wattlease.model import addresses
 
 BACKLOG = 1024
 NO_DESCRIPTOR_S = 0.1
+ACCEPTS_A_TURN = 64
+"""The kernel's queue is first come, first served, so it must be emptied faster than it fills."""
 
 
 class Connections:
@@ -30,6 +33,9 @@ class Connections:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sockets = ExitStack()
         self._handshakes = TurnLimiter()
+        self._waiting = Counter[str]()
+        self._lines: dict[str, asyncio.Semaphore] = {}
+        """By address. Only a few of each stand in the line for handshakes, so none can fill it."""
 
     async def listen(self, server: web.Server, address: str, tls: ssl.SSLContext) -> None:
         self._server, loop = server, asyncio.get_running_loop()
@@ -72,24 +78,40 @@ class Connections:
         while True:
             await _until_readable(listener)
             try:
-                for _ in range(PER_TURN):
-                    self._start(self._greet(listener.accept()[0], server, tls))
+                for _ in range(ACCEPTS_A_TURN):
+                    client, (host, *_) = listener.accept()
+                    self._start(self._greet(client, host, server, tls))
             except BlockingIOError:
                 continue
             except OSError:
                 await asyncio.sleep(NO_DESCRIPTOR_S)
 
-    async def _greet(self, client: socket.socket, server: web.Server, tls: ssl.SSLContext) -> None:
+    async def _greet(
+        self, client: socket.socket, host: str, server: web.Server, tls: ssl.SSLContext
+    ) -> None:
         with suppress(OSError), ExitStack() as unless_handed_over:
             unless_handed_over.enter_context(client).setblocking(False)
-            async with asyncio.timeout(STRANGER_S):
-                await _until_readable(client)
-            await self._handshakes.enter()
+            await self._wait_for_turn(client, host)
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             unless_handed_over.pop_all()
             await asyncio.get_running_loop().connect_accepted_socket(
                 server, client, ssl=tls, ssl_handshake_timeout=STRANGER_S
             )
+
+    async def _wait_for_turn(self, client: socket.socket, host: str) -> None:
+        if self._waiting[host] >= MAX_CONNECTIONS:
+            raise ConnectionRefusedError(f"{host} has too many connections waiting")
+        self._waiting[host] += 1
+        line = self._lines.setdefault(host, asyncio.Semaphore(PER_TURN))
+        try:
+            async with asyncio.timeout(STRANGER_S):
+                await _until_readable(client)
+                async with line:
+                    await self._handshakes.enter()
+        finally:
+            self._waiting[host] -= 1
+            if not self._waiting[host]:
+                del self._waiting[host], self._lines[host]
 
     async def _close_strangers(self) -> None:
         """Idle connections without a token would otherwise use up the controller's descriptors."""

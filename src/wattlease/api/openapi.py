@@ -6,7 +6,7 @@ import msgspec
 
 from wattlease.api.errors import HTTP_STATUS, Error
 from wattlease.api.parsing import path_type, rest_type
-from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, ROUTES, Route
+from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, ROUTES, WAITED_HEADER, Route
 from wattlease.model.access import Identity
 
 Json = dict[str, Any]
@@ -17,6 +17,7 @@ _CALL_HEADERS = [
     for name, kind, text in (
         (CALL_HEADER, "string", "A random id. A repeat that has it gets the first answer"),
         (EXPIRES_HEADER, "number", "In seconds since 1970. A copy that comes later does nothing"),
+        (WAITED_HEADER, "number", "Seconds since the first try, from which a deadline then runs"),
     )
 ]
 

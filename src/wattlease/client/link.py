@@ -15,7 +15,14 @@ from msgspec import structs
 from yarl import URL
 
 from wattlease.api.errors import ApiError, Error
-from wattlease.api.routes import CALL_HEADER, EXPIRES_HEADER, LEADER_HEADER, TIME_HEADER, Route
+from wattlease.api.routes import (
+    CALL_HEADER,
+    EXPIRES_HEADER,
+    LEADER_HEADER,
+    TIME_HEADER,
+    WAITED_HEADER,
+    Route,
+)
 from wattlease.model.api import FinishJob, ReportOccupancy, Request, ReserveStart, SubmitJob
 
 _LATER_FIELDS: dict[type, tuple[str, ...]] = {
@@ -37,6 +44,8 @@ class Message(NamedTuple):
     """The id of a change, which all its copies share."""
     until: float = 0.0
     """When a change is given up, by the event loop's clock."""
+    since: float = math.inf
+    """When it was first tried."""
 
 
 class HttpAnswer(NamedTuple):
@@ -170,9 +179,12 @@ class HttpLink:
     def _call_headers(self, message: Message) -> dict[str, str]:
         if not message.call:
             return {}
-        left_s = message.until - asyncio.get_running_loop().time()
-        expires_s = time.time() + self.ahead_s + left_s
-        return {CALL_HEADER: message.call, EXPIRES_HEADER: f"{expires_s:.3f}"}
+        now = asyncio.get_running_loop().time()
+        return {
+            CALL_HEADER: message.call,
+            EXPIRES_HEADER: f"{time.time() + self.ahead_s + message.until - now:.3f}",
+            WAITED_HEADER: f"{max(now - message.since, 0.0):.3f}",
+        }
 
     def _open(self) -> aiohttp.ClientSession:
         # A session binds to the running loop, so the constructor cannot make it.

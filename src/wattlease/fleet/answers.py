@@ -1,6 +1,7 @@
 """Answering the grid: new events and amendments are held at the sites, and only then promised."""
 
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from functools import partial
 
 from wattlease.fleet.contact import ShareWindow
@@ -55,7 +56,14 @@ class FleetAnswers:
     def is_deciding(self, name: str) -> bool:
         return name in self._undecided
 
-    def submit(self, request: api.EventRequest, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def submit(
+        self,
+        request: api.EventRequest,
+        actor: str,
+        reply: Reply,
+        now: LeaseTime,
+        sent: datetime | None = None,
+    ) -> None:
         logged, undecided = (
             self._ledger.state.events.get(request.id),
             self._undecided.get(request.id),
@@ -80,7 +88,7 @@ class FleetAnswers:
         elif len(self._undecided) >= MAX_UNDECIDED:
             raise ProblemError("unavailable", f"{MAX_UNDECIDED} events are being decided")
         else:
-            event, stakes = self._offers.draft(request, actor, now)
+            event, stakes = self._offers.draft(request, actor, now, sent)
             talks = None
             if why := self._offers.refusal(event, stakes, now):
                 event.target_w, event.feasible_w, event.reason = None, 0.0, why
@@ -88,7 +96,14 @@ class FleetAnswers:
                 talks = self._deals.talks(request.id, stakes, window_of(event), event.owed_w, now)
             self._begin(_Undecided(event, talks, "", [reply]), actor, now)
 
-    def amend(self, request: api.AmendEvent, actor: str, reply: Reply, now: LeaseTime) -> None:
+    def amend(
+        self,
+        request: api.AmendEvent,
+        actor: str,
+        reply: Reply,
+        now: LeaseTime,
+        sent: datetime | None = None,
+    ) -> None:
         old, undecided = self._ledger.state.events.get(request.id), self._undecided.get(request.id)
         if old and (refusal := refusal_of(request, old)):
             reply(
@@ -104,7 +119,7 @@ class FleetAnswers:
             reply(encode(views.Amendment(True, None, None, self._view(old, now))))
         else:
             calendar = self._clock.calendar(now)
-            event = amended(old, request, actor, calendar)
+            event = amended(old, request, actor, calendar, sent=sent)
             check_length(event.request)
             check_times(event, calendar, now - self._sites.since, late=event.due != old.due)
             window, stakes = (

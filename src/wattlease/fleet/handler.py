@@ -18,6 +18,7 @@ from wattlease.ledger.seconds import page_of_seconds
 from wattlease.ledger.statements import statement
 from wattlease.model import api, views
 from wattlease.model.api import Caller, ProblemError
+from wattlease.model.calls import held_up_since
 from wattlease.model.fleet_views import SiteView
 from wattlease.model.names import stored_id
 from wattlease.model.privacy import visible
@@ -176,11 +177,12 @@ class FleetHandler(FleetLedgerHandler):
 
     def _handle(self, request: api.Request, copy: RequestCopy[FleetChange], now: LeaseTime) -> None:
         leader, actor, reply = self._leader, copy.caller.name, copy.reply
+        sent = held_up_since(copy.caller.call, self._tenure.clock.seconds(now))
         match request:
             case api.SubmitEvent():
-                leader.answers.submit(request.event, actor, reply, now)
+                leader.answers.submit(request.event, actor, reply, now, sent)
             case api.AmendEvent():
-                leader.answers.amend(request, actor, reply, now)
+                leader.answers.amend(request, actor, reply, now, sent)
             case api.PreviewEvent():
                 leader.offers.preview(request.event, reply, now)
             case api.GetOffer():

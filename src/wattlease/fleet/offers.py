@@ -1,6 +1,7 @@
 """A fleet's baseline, its standing offer, and previews of an event."""
 
 from collections.abc import Callable, Container, Iterable
+from datetime import datetime
 from functools import partial
 
 from wattlease.fleet.contact import ShareWindow, SiteContact
@@ -54,7 +55,7 @@ class FleetOffers:
         return bool(self._waiting)
 
     def draft(
-        self, request: api.EventRequest, actor: str, now: LeaseTime
+        self, request: api.EventRequest, actor: str, now: LeaseTime, sent: datetime | None = None
     ) -> tuple[EventRecord, Split]:
         """The event that a request asks for, and the sites that it is for."""
         if request.hall is not None:
@@ -65,7 +66,7 @@ class FleetOffers:
             raise ProblemError("conflict", "no site has joined this fleet yet")
         baseline_w = (request.baseline_mw or 0) * 1e6 or sum(it.baseline_w for it in facts.values())
         event = EventRecord(
-            request, request.start or calendar, baseline_w, actor, asked_at=calendar
+            request, request.start or sent or calendar, baseline_w, actor, asked_at=calendar
         )
         event.target_w = request.target_w(baseline_w)
         event.fallen_w = 0.0 if request.baseline_mw else sum(it.fallen_w for it in facts.values())

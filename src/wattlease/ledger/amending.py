@@ -51,8 +51,12 @@ def amended(
     actor: str,
     now: datetime,
     live: Iterable[EventRecord] = (),
+    sent: datetime | None = None,
 ) -> EventRecord:
-    """`live` has the events on whose programmes its drop may have to be stacked."""
+    """`live` has the events on whose programmes its drop may have to be stacked.
+
+    If it was held up, a deeper target's deadline runs from when it was `sent`.
+    """
     _check_amendable(old, amendment, now)
     request = _terms(old.request, amendment)
     new = replace(old, request=request, revision=amendment.revision)
@@ -60,7 +64,7 @@ def amended(
     new.stacked_w = OtherProgrammes(request, live).after_amendment_w(old, new, now)
     new.target_w = request.target_w(old.baseline_w) - new.stacked_w
     if now >= old.due:
-        _amend_open(old, new, amendment, now)
+        _amend_open(old, new, amendment, now, sent or now)
     new.terms = [*all_terms(old), newest_terms(new, actor, now, amendment.within_s)]
     return new
 
@@ -86,7 +90,9 @@ def _check_amendable(old: EventRecord, amendment: AmendEvent, now: datetime) -> 
         )
 
 
-def _amend_open(old: EventRecord, new: EventRecord, amendment: AmendEvent, now: datetime) -> None:
+def _amend_open(
+    old: EventRecord, new: EventRecord, amendment: AmendEvent, now: datetime, sent: datetime
+) -> None:
     name, open_s = old.request.id, _open_s(old, now)
     if new.due != old.due or new.start != old.start:
         raise ProblemError("conflict", f"the window of {name!r} is open, so it cannot be moved")
@@ -97,7 +103,7 @@ def _amend_open(old: EventRecord, new: EventRecord, amendment: AmendEvent, now: 
             "opening, so this would end it now: give a longer hold, or cancel the event",
         )
     new.request = replace(new.request, hold_s=max(new.request.hold_s, open_s))
-    new.steps = _steps(old, new, now, amendment.within_s)
+    new.steps = _steps(old, new, now, sent, amendment.within_s)
     if sum(step.until > now for step in new.steps) > MOST_TARGETS_TO_COME:
         raise ProblemError(
             "over_limit",
@@ -135,11 +141,13 @@ def asks_more(old: EventRecord, new: EventRecord) -> bool:
     return moved or new.owed_w < then_w
 
 
-def _steps(old: EventRecord, new: EventRecord, now: datetime, within_s: float | None) -> list[Step]:
+def _steps(
+    old: EventRecord, new: EventRecord, now: datetime, sent: datetime, within_s: float | None
+) -> list[Step]:
     """What was owed until now stands. From now on no part is deeper than the new target."""
     if new.owed_w == old.owed_w and within_s is None:
         return old.steps
-    applies_at = now + timedelta(seconds=within_s or new.request.deadline_s)
+    applies_at = max(sent + timedelta(seconds=within_s or new.request.deadline_s), now)
     if within_s is None and new.owed_w > old.owed_w:
         applies_at = old.end
     if new.stacked_w > old.stacked_w:  # The time that is added has been sold to another programme.

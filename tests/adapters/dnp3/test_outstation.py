@@ -205,3 +205,24 @@ def test_tls_admits_only_the_named_master_and_strangers_cannot_push_it_out(tmp_p
         silent = [Wire(its.port) for _ in range(MOST_HANDSHAKES + 1)]
         assert silent[0].socket.recv(1) == b""
         assert wire.set(31_000) == Status.SUCCESS and its.cluster.taken == [30, 31]
+
+
+def test_the_setpoints_of_one_request_wait_for_the_cluster_together(tmp_path):
+    with station(tmp_path, standing_limits=["site", "hall"]) as its:
+        sent, set_limit = [], its.cluster.set_limit
+        its.cluster.set_limit = lambda id, *x, **y: sent.append(id) or set_limit(id, *x, **y)
+        its.cluster.commits.clear()
+        (wire := Wire(its.port)).send(DIRECT, setpoint(30_000) + setpoint(25_000, 1))
+        try:
+            until(lambda: sent == ["site", "hall"])
+        finally:
+            its.cluster.error = ApiError("unavailable", "no quorum")
+            its.cluster.commits.set()
+        assert wire.answer()[18::14] == bytes([Status.DOWNSTREAM_FAIL] * 2)
+
+
+def test_a_value_that_does_not_fit_16_bits_is_flagged_though_no_flags_were_asked_for(tmp_path):
+    with station(tmp_path, count_w=1) as its:
+        answer = Wire(its.port).ask(READ, bytes([30, 4, 0, POWER, POWER]))
+    over_range = 0x20
+    assert answer[5:] == bytes([30, 2, 0, POWER, POWER, ONLINE | over_range, 0xFF, 0x7F])

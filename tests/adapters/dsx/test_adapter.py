@@ -24,6 +24,7 @@ from tests.adapters.dsx.bus import (
     target,
 )
 from tests.adapters.limit_fakes import DEADLINE_S, FLOOR_MW, LimitCluster, Lines, site_with
+from tests.api.fakes import STATUS
 from wattlease.adapters.common.limit_link import LimitLink
 from wattlease.adapters.dsx.adapter import DsxAdapter
 from wattlease.adapters.dsx.settings import read
@@ -382,3 +383,11 @@ def test_a_programs_limit_before_the_first_message_is_no_target(agent):
     assert agent.at(T + 2) == 25
     agent.restart()
     assert agent.sets(target(30, T + 9000, T + 9100)) is None
+
+
+@pytest.mark.parametrize(("own_mw", "measured"), [(0, True), (5, False), (None, False)])
+def test_only_a_halls_own_silent_servers_make_its_power_an_estimate(agent, own_mw, measured):
+    hall = replace(STATUS.halls[0], name="hall0", power_mw=10, estimated_mw=own_mw)
+    agent.cluster.figures |= {"estimated_mw": 5, "halls": [hall]}
+    agent.at(T)
+    assert agent.link.reading("hall").measured == measured

@@ -4,11 +4,14 @@ import math
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from tests.adapters.openadr.grid import seconds
 from tests.adapters.openadr.ven import Ven, version
 from tests.api.fakes import NOON
 from wattlease.adapters.openadr.elements import Code
+from wattlease.adapters.openadr.matching import Pair
+from wattlease.adapters.openadr.windows import windows
 from wattlease.model.api import AmendEvent, EventRequest, SubmitEvent
 
 DAY_S = 86_400
@@ -41,23 +44,35 @@ def test_an_event_is_all_its_intervals_or_none():
     ]
 
 
-@pytest.mark.parametrize(
-    ("seen_s", "owed"),
-    [
-        (7, {"e/0/1of2": (10, 600, 32)}),
-        (9.5, {"e/0/1of2.2": (19.5, 600, 32)}),
-        (300, {"e/0/1of2": (310, 600, 32)}),
-        (595, {}),
-    ],
-)
-def test_the_grids_deadline_holds_until_it_is_past_and_then_the_rest_is_asked_for(seen_s, owed):
+@pytest.mark.parametrize(("seen_s", "said"), [(7, IN), (9.5, OUT), (300, OUT), (595, OUT)])
+def test_an_event_is_promised_by_the_grids_deadline_or_not_at_all(seen_s, said):
     ven = Ven()
-    assert ven.hears(version(0, 6, 8), at_s=seen_s) == IN
-    assert ven.owes == owed | {"e/0/2of2": (600, 1200, 30)}
+    assert ven.hears(version(0, 6, 8), at_s=seen_s) == said
+    both = {"e/0/1of2": (10, 600, 32), "e/0/2of2": (600, 1200, 30)}
+    assert ven.owes == (both if said == IN else {})
     changes = list(ven.book.changes)
     ven.restart()
-    assert ven.hears(version(0, 6, 8), at_s=seen_s + 1) == IN
+    assert ven.hears(version(0, 6, 8), at_s=seen_s + 1) == said
     assert ven.book.changes == changes
+
+
+@pytest.mark.parametrize(
+    ("change", "said", "owed"),
+    [(version(1, 8), OUT, (10, 600, 32)), (version(1, 6, each_s=900), IN, (10, 900, 32))],
+)
+def test_a_change_that_is_seen_late_gets_opt_in_only_if_nothing_was_missed(ven, change, said, owed):
+    ven.tracker.receive("r", [change], NOON + seconds(50))
+    assert (ven.works(), ven.owes) == (said, {"e/0/1of1": owed})
+
+
+@pytest.mark.parametrize("was_a_limit", [False, True])
+def test_what_another_programme_is_owed_hides_no_deeper_drop(ven, was_a_limit):
+    part, now = ven.book.records["openadr/e/0/1of1"], ven.book.calendar()
+    part.stacked_w, part.target_w = 17e6 * (not was_a_limit), 15e6
+    if was_a_limit:
+        part.request = replace(part.request, drop_mw=None, limit_mw=15)
+    [window] = windows(version(1, 22).terms, [], now)
+    assert not Pair(ven.book.view("openadr/e/0/1of1"), window).covers(now)
 
 
 @pytest.mark.parametrize("id", ["007", "1.2.3", "true", "a/0", "é" * 300], ids=lambda id: id[:5])
@@ -200,7 +215,7 @@ def test_an_old_version_that_arrives_late_changes_nothing(ven, restart):
 
 @pytest.mark.parametrize("status", ["cancelled", "completed"])
 def test_the_end_of_an_event_ends_all_its_parts_and_no_others(ven, status):
-    other = version(0, 1, id="e2")
+    other = version(0, 1, id="e2", issued_s=100)
     ven.hears(version(1, 8, 8), other)
     said = ven.hears(version(2, -1, status=status), other)
     assert said.get("e") == (True if status == "cancelled" else None)
@@ -226,7 +241,7 @@ def test_being_cut_off_after_any_change_does_not_alter_the_outcome(
 
 def test_nothing_is_said_while_the_cluster_has_not_decided(ven):
     ven.book.down = True
-    assert ven.hears(version(0, 6), version(0, 1, id="new")) == {}
+    assert ven.hears(version(0, 6), version(0, 1, id="new", issued_s=100)) == {}
     ven.book.down = False
     assert ven.works() == {"e": True, "new": True}
     assert ven.works() == {}
@@ -276,7 +291,7 @@ def test_an_event_left_off_the_list_is_cancelled(ven, restart):
 
 
 def test_a_poll_that_leaves_an_event_out_and_a_reply_with_no_list_cancel_nothing(ven):
-    ven.tracker.receive("r", [version(0, 1, id="other")], NOON, whole=False)
+    ven.tracker.receive("r", [version(0, 1, id="other", issued_s=100)], NOON, whole=False)
     ven.tracker.receive_nothing()
     assert ven.works() == {"other": True} and len(ven.owes) == 2
 
@@ -285,7 +300,7 @@ def test_the_grid_is_told_of_a_cancellation_that_it_only_seemed_to_imply(ven):
     ven.hears(version(0, 6))
     ven.tracker.receive_nothing()
     assert (ven.works(), ven.owes, ven.works()) == (OUT, {}, {})
-    ven.tracker.receive("r", [version(0, 1, id="polled")], NOON, whole=False)
+    ven.tracker.receive("r", [version(0, 1, id="polled", issued_s=100)], NOON, whole=False)
     ven.works()
     assert (ven.hears(), ven.owes) == ({"polled": False}, {})
 

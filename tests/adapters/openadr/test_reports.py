@@ -1,6 +1,7 @@
 """Requests for reports, on a clock that jumps to the next timer."""
 
 import asyncio
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from xml.etree.ElementTree import fromstring
 
@@ -99,6 +100,14 @@ def play(monkeypatch):
 
     yield lambda *messages, **replies: loop.run_until_complete(story(messages, replies))
     loop.close()
+
+
+def test_reports_keep_to_the_interval_that_is_asked_for(play):
+    asked, begin = request("a", 10, 20, "power"), datetime.now(UTC) + timedelta(seconds=100)
+    start, length = xcal.dtstart(xcal("date-time", begin.isoformat())), xcal.duration("PT50S")
+    asked[1].append(ei.reportInterval(xcal.properties(start, xcal.duration(length))))
+    times_s, points = zip(*play(create(asked)).served("a"), strict=True)
+    assert times_s[0] > 100 and [*map(len, points)] == [2, 2, 1]
 
 
 def test_each_request_gets_its_own_points_at_its_own_period(play):

@@ -47,8 +47,8 @@ def signed(at=AT_NOON, chain=(OWN,), key=SERVER.private_key_pem, protected=True)
     )
 
 
-def check(fingerprint=FINGERPRINT):
-    return SignatureCheck(fingerprint, lambda: NOON)
+def check(fingerprint=FINGERPRINT, up_for=timedelta(hours=1)):
+    return SignatureCheck(fingerprint, lambda: NOON, NOON - up_for)
 
 
 ALLOWED = {
@@ -68,6 +68,11 @@ def test_a_signed_message_is_taken_once(way):
     assert text_at(signatures.signed_object(ALLOWED[way]), "*/eiResponse/responseCode") == "200"
     with pytest.raises(ValueError, match="received before"):
         signatures.signed_object(ALLOWED[way])
+
+
+def test_a_message_from_before_a_restart_cannot_be_replayed_after_it():
+    with pytest.raises(ValueError, match="before the adapter started"):
+        check(up_for=timedelta(seconds=60)).signed_object(ALLOWED["by a slow clock"])
 
 
 def test_a_fingerprint_may_be_written_in_lower_case_and_without_colons():

@@ -288,6 +288,11 @@ def early_standing_cancel(site):
     site.do(BOOK_FEED)
 
 
+def early_plan(site):
+    yield api.PlanLimits("planned", 1, ())
+    site.do(api.BookStandingLimit(StandingLimitRequest("planned", 1, 10)))
+
+
 def early_limit(site):
     yield api.SetLimit("feed", 1, 2)
     site.do(BOOK_FEED)
@@ -362,6 +367,7 @@ STORIES = [
     Story(api.BookStandingLimit, cancelled_standing_limit),
     Story(api.CancelStandingLimit, early_standing_cancel),
     Story(api.SetLimit, early_limit),
+    Story(api.PlanLimits, early_plan),
     Story(api.SetControl, control_off),
     Story(api.StartMaintenance, maintenance),
     Story(api.EndMaintenance, early_end_of_maintenance),

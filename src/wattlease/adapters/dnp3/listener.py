@@ -8,6 +8,7 @@ import select
 import socket
 import ssl
 import threading
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from ipaddress import ip_address, ip_network
@@ -124,7 +125,7 @@ class MasterListener:
         loop: asyncio.AbstractEventLoop,
         id: str,
         limit_mw: float | None,
-    ) -> CommandStatus:
+    ) -> Future[CommandStatus]:
         """A setpoint carries no time. One that was held up on a connection which its master has
         given up could undo a newer one, so each setpoint closes the other connections.
 
@@ -132,14 +133,15 @@ class MasterListener:
         """
         with self._lock:
             if connection not in self._masters:
-                return CommandStatus.BLOCKED_OTHER_MASTER
+                blocked = Future[CommandStatus]()
+                blocked.set_result(CommandStatus.BLOCKED_OTHER_MASTER)
+                return blocked
             _hang_up(self._masters, self._masters.index(connection))
             if not _has_hung_up(connection):
                 self._masters.reverse()
                 _hang_up(self._masters, len(self._masters) - 1)
             # The loop starts these in order, so setpoints are numbered in the order of the lock.
-            outcome = asyncio.run_coroutine_threadsafe(self._desk.commit(id, limit_mw), loop)
-        return outcome.result()
+            return asyncio.run_coroutine_threadsafe(self._desk.commit(id, limit_mw), loop)
 
 
 def _listen(address: str) -> socket.socket:

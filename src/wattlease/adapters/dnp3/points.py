@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
 from functools import partial
 
 from py1815.application import FunctionCode
@@ -18,11 +19,13 @@ from wattlease.adapters.dnp3.settings import Dnp3Settings
 STRIDE = 10
 """Each standing limit's inputs start at a multiple of this, which leaves room for more."""
 EVENT_CLASS = {Kind.BI: 1, Kind.AI: 2}
+SHORT_UNFLAGGED, SHORT_FLAGGED = (30, 4), 2
+"""The group and variation of a 16-bit analog input, and the variation that adds its flags."""
 DIGITS = 9
 """Scaling is rounded to these, so that a setpoint of exactly the floor is not a hair under it."""
 
 Figure = Callable[[LimitReading], float | None]
-Commit = Callable[[str, float | None], CommandStatus]
+Commit = Callable[[str, float | None], Future[CommandStatus]]
 
 
 def _power_mw(reading: LimitReading) -> float:
@@ -65,18 +68,19 @@ INPUTS: dict[Kind, tuple[Figure, ...]] = {
 
 
 class LimitOutstation(DerOutstation):
-    """The outstation as one connection sees it. `commit` blocks until the cluster has answered."""
+    """The outstation as one connection sees it."""
 
     def __init__(
         self, settings: Dnp3Settings, link: LimitLink, desk: SetpointDesk, commit: Commit
     ) -> None:
-        self._settings, self._link = settings, link
+        self._settings, self._link, self._commit = settings, link, commit
+        self._under_way: list[tuple[str, Future[CommandStatus]]] = []
         binding = Binding()
         for place, id in enumerate(settings.standing_limits):
             for kind, figures in INPUTS.items():
                 for index, figure in enumerate(figures, place * STRIDE):
                     binding.read(kind, index, partial(self._sample, id, kind, figure))
-            self._bind_outputs(binding, place, desk, commit)
+            self._bind_outputs(binding, place, desk)
         points = {
             (kind, index): Point(kind, index, f"{kind}{index}", event_class=EVENT_CLASS.get(kind))
             for kind, index in (*binding.readers, *binding.outputs)
@@ -93,7 +97,7 @@ class LimitOutstation(DerOutstation):
         return self._association.receive(received)
 
     def operate(self, controls: Sequence[Control]) -> Sequence[CommandStatus]:
-        if len(controls) > len(self._settings.standing_limits):  # Each may wait for seconds.
+        if len(controls) > len(self._settings.standing_limits):
             return [CommandStatus.TOO_MANY_OPS] * len(controls)
         if any(getattr(control.command, "count", 1) == 0 for control in controls):
             # The count is how often a relay is to operate, and the library ignores it.
@@ -102,23 +106,37 @@ class LimitOutstation(DerOutstation):
             # The library would still take the request before this one for the last, and answer
             # another just like it with "success" from memory.
             self._association._acted = None
-        return super().operate(controls)
+        self._under_way = []
+        sent, outcomes = super().operate(controls), (x.result() for _, x in self._under_way)
+        statuses = [next(outcomes) if each is CommandStatus.SUCCESS else each for each in sent]
+        self.poll()
+        return statuses
 
-    def _bind_outputs(
-        self, binding: Binding, place: int, desk: SetpointDesk, commit: Commit
-    ) -> None:
+    def _send(self, id: str, limit_mw: float | None) -> CommandStatus:
+        """One request's setpoints travel together. `operate` waits for their true statuses."""
+        wait([outcome for name, outcome in self._under_way if name == id])
+        self._under_way.append((id, self._commit(id, limit_mw)))
+        return CommandStatus.SUCCESS
+
+    def _encode(self, group: int, variation: int, point: Point) -> tuple[int, bytes] | None:
+        """The library decides that a value needs no flags before it clips that to 16 bits."""
+        if (group, variation) == SHORT_UNFLAGGED and self._analog(point).value >= 2**15:
+            variation = SHORT_FLAGGED
+        return super()._encode(group, variation, point)
+
+    def _bind_outputs(self, binding: Binding, place: int, desk: SetpointDesk) -> None:
         id = self._settings.standing_limits[place]
         binding.output(
             Kind.AO,
             place,
-            lambda counts: commit(id, self._megawatts(counts)),
+            lambda counts: self._send(id, self._megawatts(counts)),
             check=lambda counts: desk.check(id, self._megawatts(counts)),
             status=partial(self._sample, id, Kind.AO, _limit_mw),
         )
         binding.output(
             Kind.BO,
             place,
-            lambda _: commit(id, None),
+            lambda _: self._send(id, None),
             check=lambda on: CommandStatus.SUCCESS if on else CommandStatus.NOT_SUPPORTED,
             status=partial(self._sample, id, Kind.BO, _is_lifted),
         )

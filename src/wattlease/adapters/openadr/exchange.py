@@ -92,7 +92,7 @@ class Ven(OpenADRClient):  # type: ignore[misc]
 @cache
 def _check_for(fingerprint: str) -> SignatureCheck:
     """One for the process, so that a message cannot be replayed into the next registration."""
-    return SignatureCheck(fingerprint, partial(datetime.now, UTC))
+    return SignatureCheck(fingerprint, partial(datetime.now, UTC), datetime.now(UTC))
 
 
 def acknowledgement(request_id: str = "", code: Code = Code.OK) -> Any:

@@ -22,7 +22,10 @@ class Pair(NamedTuple):
 
     @property
     def same_basis(self) -> bool:
+        """A limit says nothing of a drop, which may be stacked on other programmes' drops."""
         request, window = self.part.request, self.window
+        if request.limit_mw and window.step.drop_mw:
+            return False
         return (request.hall, request.baseline_mw) == (window.hall, window.step.baseline_mw)
 
     @property
@@ -49,6 +52,10 @@ class Pair(NamedTuple):
         """Whether the log holds at least the window: as deep, as early and as long."""
         lasts = self.part.end + AT_ONCE > self.window.step.end
         return self.same_basis and lasts and self._is_deep_in_time(now)
+
+    def holds_already(self, now: datetime) -> bool:
+        """Whether the part has begun, and has promised a target that is as deep as the window's."""
+        return self.same_basis and self.part.start <= now + AT_ONCE and self.reached < self.part.end
 
     def moves(self, now: datetime) -> bool:
         return _can_move(self, now) and not _is_in_place(self, now)

@@ -9,6 +9,7 @@ from wattlease.adapters.openadr import history, parts
 from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerms
 from wattlease.adapters.openadr.editor import Doings, Editor, EditRefusedError, refusal
 from wattlease.adapters.openadr.elements import Code
+from wattlease.adapters.openadr.matching import Pair
 from wattlease.adapters.openadr.windows import Window, windows
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.views import EventView
@@ -156,7 +157,10 @@ class Promise:
         if terms.span.end <= now and never_held and not has_opt_in:
             return self._opt_out(dispatch, "it was over before it was seen")
         senior = [other for other in earlier if other.terms and other.terms.supersede(terms)]
-        wanted = windows(terms, [other.terms.span for other in senior if other.terms], now)
+        replaced = [other.terms.span for other in senior if other.terms]
+        wanted, at_issue = windows(terms, replaced, now), windows(terms, replaced, terms.issued)
+        if never_held and not has_opt_in and any(it.ramp.due <= now for it in at_issue):
+            return self._opt_out(dispatch, "its target was due before it was seen")
         made = None if self._windows is None else [w for w in self._windows if w.step.end > now]
         if self._editing or wanted != made:
             self._editing = True
@@ -165,7 +169,12 @@ class Promise:
             try:
                 if not (has_opt_in and self.terms):
                     _keep_refusal(editor, dispatch.modification)
-                asked = [replace(window, owed=owed) for window in wanted]
+                asked = [
+                    replace(
+                        window, owed=owed, strict=not (owed or self._was_promised(window, dispatch))
+                    )
+                    for window in wanted
+                ]
                 await editor.tighten(asked, parts.stem(dispatch.id))
             except EditRefusedError as error:
                 self._undo_refused = None
@@ -175,6 +184,15 @@ class Promise:
                 self._release, self._holds_on = None, editor.holds_more
         self.terms, self._windows, self._accepted = terms, wanted, dispatch
         return COMMITTED
+
+    def _was_promised(self, window: Window, dispatch: Dispatch) -> bool:
+        """Whether a part holds it, or did so until this modification left the server's list."""
+        logged, now = self._editor.parts.values(), self._editor.calendar()
+        dropped = {parts.label(part).modification for part in logged if part.state == "cancelled"}
+        if dispatch.modification in dropped:
+            return True
+        lasting = (part for part in self.live if part.end > window.step.begin)
+        return any(Pair(part, window).holds_already(now) for part in lasting)
 
     async def _fall_back(self, decision: Decision, end: datetime, changed: bool = True) -> Decision:
         """The old promise stands, but does not outlast the event."""

@@ -17,10 +17,16 @@ from wattlease.adapters.openadr.elements import instant, kind, text_at
 
 LONGEST_AGE = timedelta(minutes=5)
 """Room for a slow reply and for two clocks. Within it, the nonce is what stops a replay."""
+SLOW_CLOCK = timedelta(seconds=2)
+"""Nonces from before the adapter's start are unknown, so no message may be older than that by more
+than this. A server may write its time in whole seconds."""
 
 
 class SignatureCheck:
-    def __init__(self, fingerprint: str, calendar: Callable[[], datetime]) -> None:
+    def __init__(
+        self, fingerprint: str, calendar: Callable[[], datetime], started: datetime
+    ) -> None:
+        self._known_since = started - SLOW_CLOCK
         self._hash_end, self._calendar = bytes.fromhex(fingerprint.replace(":", "")), calendar
         self._seen: set[tuple[datetime, str]] = set()
 
@@ -48,6 +54,8 @@ class SignatureCheck:
         oldest = self._calendar() - LONGEST_AGE
         if stamp[0] < oldest:
             raise ValueError(f"the message was signed at {stamp[0]}: check both clocks")
+        if stamp[0] < self._known_since:
+            raise ValueError(f"the message was signed at {stamp[0]}, before the adapter started")
         if stamp in self._seen:
             raise ValueError("the message has been received before")
         self._seen = {stamp, *(seen for seen in self._seen if seen[0] >= oldest)}

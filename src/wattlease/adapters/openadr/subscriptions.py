@@ -41,7 +41,9 @@ class Subscription:
     report_s: int
     """Zero asks for one report."""
     begin: datetime
-    """When a single report is due."""
+    """When reporting begins, or a single report is due."""
+    length_s: float = math.inf
+    """For how long reporting goes on, from `begin`."""
 
     @classmethod
     def read(cls, request: Element) -> "Subscription":
@@ -57,20 +59,21 @@ class Subscription:
         report = duration(text_at(terms, "reportBackDuration/duration"), now)
         if min(sample, report) < timedelta(0) or (points and sample > LONGEST_PERIOD):
             raise UnsupportedError("its period is not one that we offer")
-        begin = text_at(terms, "reportInterval/properties/dtstart/date-time")
+        start = text_at(terms, "reportInterval/properties/dtstart/date-time")
+        begin = instant(start) if start else now
+        length = duration(text_at(terms, "reportInterval/properties/duration/duration"), begin)
         sample_s, report_s = int((sample or report).total_seconds()), int(report.total_seconds())
-        return cls(points, sample_s, report_s, instant(begin) if begin else now)
+        return cls(points, sample_s, report_s, begin, length.total_seconds() or math.inf)
 
     async def reports(self, telemetry: Telemetry, held: list[ReportSample]) -> AsyncIterator[None]:
         """Adds samples to `held`, and yields whenever a report is due."""
+        await asyncio.sleep(ahead_s := (self.begin - datetime.now(UTC)).total_seconds())
         if not self.report_s:
-            await asyncio.sleep((self.begin - datetime.now(UTC)).total_seconds())
             held += await self.sample(telemetry)
             yield
             return
         began, sample_at, report_at = clock.now(), self.sample_s, self.report_s
-        while True:
-            due_s = min(sample_at, report_at)
+        while (due_s := min(sample_at, report_at)) <= self.length_s + min(ahead_s, 0):
             await asyncio.sleep(began + due_s - clock.now())
             # Turns that a slow cluster made us miss are left out.
             past_s = max(due_s, math.floor(clock.now() - began))
@@ -80,6 +83,7 @@ class Subscription:
             if report_at <= past_s:
                 report_at = _next_multiple(past_s, self.report_s)
                 yield
+        yield
 
     async def sample(self, telemetry: Telemetry) -> list[ReportSample]:
         readings = await telemetry.read()

@@ -11,7 +11,7 @@ from wattlease.adapters.openadr.signals import SignalSpan, SignalStep
 AT_ONCE = timedelta(seconds=1)
 """An interval that begins this soon after it was issued is meant to begin at once."""
 NEARLY_DUE = timedelta(seconds=2)
-"""A deadline that is first seen this close is tried, but is as good as passed."""
+"""A deadline that is this close is tried, but is as good as passed."""
 LONGEST = timedelta(days=7)
 """The API's longest hold. A longer interval is promised a week at a time."""
 RENEWAL = timedelta(days=1)
@@ -38,6 +38,8 @@ class Window:
     ramp_up: timedelta
     owed: bool = False
     """The grid counts on it already, so a deadline that is past earns no new ramp-up period."""
+    strict: bool = False
+    """Nothing stands for it yet, so it is promised by the grid's deadline or not at all."""
 
     def ramps(self, calendar: Callable[[], datetime]) -> Iterator[RampPeriod]:
         """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
@@ -54,7 +56,9 @@ class Window:
         return max(now, self.step.begin) + self.ramp_up if self._is_late(now) else self.ramp.due
 
     def _is_late(self, now: datetime) -> bool:
-        return self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2)
+        """Whether it may be given a later deadline than the grid's."""
+        nearly_due = min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2)
+        return not self.strict and self.ramp.due - now < nearly_due
 
 
 def windows(terms: DispatchTerms, superseded: Sequence[SignalSpan], now: datetime) -> list[Window]:

@@ -1,0 +1,41 @@
+"""A flood of new connections from one address keeps no other address waiting."""
+
+import asyncio
+import socket
+import ssl
+from contextlib import ExitStack, suppress
+
+import trustme
+from aiohttp import web
+
+from tests.ports import free_port
+from wattlease.api.connections import Connections
+
+FLOOD = 120
+
+
+def hello(name):
+    outgoing, context = ssl.MemoryBIO(), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    with suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname=name).do_handshake()
+    return outgoing.read()
+
+
+def test_a_new_client_is_greeted_before_most_of_a_flood_that_came_first():
+    tls, greeted = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
+    trustme.CA().issue_cert("127.0.0.1").configure_cert(tls)
+    tls.sni_callback = lambda _, name, __: greeted.append(name)
+
+    async def story(sockets):
+        connections, port = Connections(), free_port()
+        await connections.listen(web.Server(None), f"127.0.0.1:{port}", tls)
+        for name, source in [("flood", "127.0.0.2")] * FLOOD + [("grid", "127.0.0.1")]:
+            client = socket.create_connection(("127.0.0.1", port), 60, (source, 0))
+            sockets.enter_context(client).sendall(hello(name))
+        while len(greeted) <= FLOOD:
+            await asyncio.sleep(0.01)
+        await connections.close()
+
+    with ExitStack() as sockets:
+        asyncio.run(asyncio.wait_for(story(sockets), 60))
+    assert greeted.index("grid") < FLOOD / 2
