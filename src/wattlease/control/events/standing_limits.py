@@ -50,6 +50,10 @@ class StandingLimits:
         self.pending = PendingBookings("standing limit", logged, self.decisions, changed)
         self.adapters = AdapterWatch(self.ledger.standing, self.since)
 
+    @property
+    def _has_turns(self) -> bool:
+        return self.ledger.state.format >= PLANS_FROM_FORMAT
+
     def changed(self) -> None:
         """One has been accepted, cancelled or given up."""
         self.commitments.moving.proposed = self.pending.accepted()
@@ -65,7 +69,8 @@ class StandingLimits:
         record, now = self.judge(request, actor, snapshot), snapshot.now
         if not record.accepted:
             self.agendas.arrivals.offered(now)
-        answer = partial(standing_view, at=at, reach_w=self._reach_w(record, snapshot))
+        reach_w = self._reach_w(record, snapshot)
+        answer = partial(standing_view, at=at, reach_w=reach_w, has_turns=self._has_turns)
         self.pending.log(
             name, record, StandingAnswered(name, record), reply, answer, snapshot.gate_open
         )
@@ -93,10 +98,8 @@ class StandingLimits:
     ) -> StandingLimitView:
         if not record.is_live(at):
             return standing_view(record, at)
-        view = standing_view(record, at, self._reach_w(record, snapshot))
+        view = standing_view(record, at, self._reach_w(record, snapshot), self._has_turns)
         view.adapter_silent = self.adapters.is_silent(record, snapshot.now)
-        if self.ledger.state.format >= PLANS_FROM_FORMAT:
-            view.turn = record.latest.rank[1] if record.latest else 0
         return view
 
     def live_views(self, snapshot: SiteSnapshot, at: datetime) -> list[StandingLimitView]:
