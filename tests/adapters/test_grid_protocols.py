@@ -3,6 +3,7 @@
 import math
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.adapters.dnp3.master import LIMIT, ONLINE, POWER, TLS, master
 from tests.adapters.dnp3.station import table
-from tests.adapters.dsx.bus import Sender, target
+from tests.adapters.dsx.bus import STATUSES, Sender, target
 from tests.adapters.limit_fakes import until
 from tests.ports import free_port
 from wattlease.config import sitefile
@@ -96,3 +97,46 @@ def test_each_moves_the_power_and_reads_it_back_through_a_death_and_a_failover(t
                 process.terminate()
                 assert process.wait(60) == 0
         until(lambda: adapters_seen() == {("DNP3", True), ("DSX", True)})
+
+
+def test_an_acknowledged_dsx_target_starts_on_time_with_the_adapter_and_its_folder_gone(tmp_path):
+    sender, site_file = Sender(tmp_path), tmp_path / "site.toml"
+
+    @contextmanager
+    def adapter(folder):
+        words = ["dsx", site_file, "--state", tmp_path / folder, "--config", profile]
+        with subprocess.Popen([*MAIN, *words]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+    def latest():
+        return box.client.standing_limit("site").latest
+
+    with (
+        Sandbox(small_scenario(), tmp_path / "logs") as box,
+        sender.broker(),
+        sender.connected() as publish,
+    ):
+        site = replace(box.cluster.site, sections={"dsx": sender.settings})
+        site_file.write_text(sitefile.dumps(site))
+        profile = box.cluster.folders.credentials.profile_file("grid")
+        limit_w = math.floor(0.8 * sum(box.draws_w().values()))
+        terms = StandingLimitRequest("site", limit_w / 1e6, deadline_s=10)
+        assert box.client.book_standing_limit(terms).result == "accepted"
+
+        with adapter("first"):
+            until(lambda: sender.heard[STATUSES])
+            start_s = round(time.time()) + 30
+            publish(sender.command(target(limit_w, start_s, start_s + 5, unit="watt")), retain=True)
+            until(lambda: sender.feed()["targets"])
+        box.begin_fault("kill", box.client.status().leader)
+        until(lambda: latest().by_plan)
+        assert latest().due.timestamp() == pytest.approx(start_s, abs=0.01)
+        until(lambda: sum(box.draws_w().values()) <= limit_w)
+
+        with adapter("second"):
+            until(lambda: latest().limit_mw is None)
+        assert latest().taken_at.timestamp() > start_s + 4
+        until(lambda: box.client.standing_limit("site").verdict in ("kept", "unknown"))

@@ -88,8 +88,9 @@ def _asked(standing: "StandingLimitView") -> Facts:
 
 
 def _latest(limit: "LimitView") -> Facts:
-    source = "the default" if limit.by_default else f"number {limit.number}, from {limit.set_by}"
-    source = "from its sender's plan" if limit.by_plan else source
+    number = "" if limit.number is None else f"number {limit.number}, "
+    source = "from its sender's plan" if limit.by_plan else f"{number}from {limit.set_by}"
+    source = "the default" if limit.by_default else source
     amount = (
         "lifted" if limit.limit_mw is None else f"{power(limit.limit_mw)} by {moment(limit.due)}"
     )

@@ -19,8 +19,8 @@ REMEMBERED = 100
 """How many of the newest messages are known by their ids. So are those that share the oldest
 one's time, up to `MAX_TARGETS` in all."""
 NUMBER_GAP = 1000
-"""Our limits' numbers are at least this far apart. A limit that is set by hand takes the next
-number, so it falls in the gap, and stands until our next."""
+"""Our limits' numbers are at least this far apart. In format 5 a limit that is set by hand takes
+the next number, so it falls in the gap, and stands until our next."""
 LEAST_TIME_US = 10**15
 """September 2001. A lower number is a count, such as a limit set by hand has, and not a time."""
 
