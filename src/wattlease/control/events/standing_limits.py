@@ -7,7 +7,7 @@ from functools import partial
 from wattlease.control.arrays import NEVER
 from wattlease.control.decisions import Decisions
 from wattlease.control.events.adapter_watch import AdapterWatch
-from wattlease.control.events.bookings import PendingBookings, why_closed
+from wattlease.control.events.bookings import PendingBookings, check_deadlines, why_closed
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.power import gate
 from wattlease.control.power.admission import drift_w, harm
@@ -18,7 +18,7 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.remedies import Remedy
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.standing import StandingAnswered, StandingRecord
+from wattlease.ledger.standing import PLANS_FROM_FORMAT, StandingAnswered, StandingRecord
 from wattlease.ledger.standing_views import standing_view
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
@@ -50,6 +50,10 @@ class StandingLimits:
         self.pending = PendingBookings("standing limit", logged, self.decisions, changed)
         self.adapters = AdapterWatch(self.ledger.standing, self.since)
 
+    @property
+    def _has_turns(self) -> bool:
+        return self.ledger.state.format >= PLANS_FROM_FORMAT
+
     def changed(self) -> None:
         """One has been accepted, cancelled or given up."""
         self.commitments.moving.proposed = self.pending.accepted()
@@ -65,7 +69,8 @@ class StandingLimits:
         record, now = self.judge(request, actor, snapshot), snapshot.now
         if not record.accepted:
             self.agendas.arrivals.offered(now)
-        answer = partial(standing_view, at=at, reach_w=self._reach_w(record, snapshot))
+        reach_w = self._reach_w(record, snapshot)
+        answer = partial(standing_view, at=at, reach_w=reach_w, has_turns=self._has_turns)
         self.pending.log(
             name, record, StandingAnswered(name, record), reply, answer, snapshot.gate_open
         )
@@ -93,7 +98,7 @@ class StandingLimits:
     ) -> StandingLimitView:
         if not record.is_live(at):
             return standing_view(record, at)
-        view = standing_view(record, at, self._reach_w(record, snapshot))
+        view = standing_view(record, at, self._reach_w(record, snapshot), self._has_turns)
         view.adapter_silent = self.adapters.is_silent(record, snapshot.now)
         return view
 
@@ -108,6 +113,7 @@ class StandingLimits:
         limits = [band.limit for band in self.commitments.standby.bands]
         if len(limits) >= MAX_BOOKED:
             raise ProblemError("over_limit", f"{MAX_BOOKED} standing limits are already booked")
+        check_deadlines("standing limits", new.deadline_s, self.commitments.standby.bands)
         since, until = new.limit.due, new.limit.end
         for at in {since, *(x.due for x in limits if since < x.due < until)}:
             if sum(x.due <= at < x.end for x in limits) >= MAX_AT_ONCE:
