@@ -46,6 +46,18 @@ def test_a_share_still_adds_up_after_its_site_is_restored():
     assert 2 * LOAD_MW - sum(site.samples[-1].site_w for site in fleet.sites) / 1e6 >= 0.03
 
 
+def test_a_limit_that_is_amended_to_a_drop_adds_up_from_then_on():
+    fleet = LiveFleet((1, 20))
+    limit = fleet.accepted(limit_mw=2 * LOAD_MW - 0.016, hold_s=90)
+    fleet.wait(15)
+    drop_mw = limit.baseline_mw - limit.target_mw - 1e-5
+    assert fleet.ask(api.AmendEvent("e", 1, drop_mw=drop_mw)).accepted
+    fleet.wait(10)
+    own = fleet.ask(fleet.request("own", hold_s=20, drop_mw=0.015, programme="local"), site=0)
+    fleet.wait(32)
+    assert limit.baseline_mw - fleet.power_mw(own.due, own.end).mean() >= drop_mw + 0.015
+
+
 def test_a_fleet_is_offered_only_what_its_sites_have_not_sold():
     fleet = LiveFleet((1, 1))
     whole_mw = fleet.event("all", drop_mw=0.12).feasible_mw

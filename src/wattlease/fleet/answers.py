@@ -180,7 +180,10 @@ class FleetAnswers:
 def _unheld(old: EventRecord, new: EventRecord, calendar_s: float) -> ShareWindow | None:
     """The part of an amended window for which new holds are needed, if any."""
     deeper = asks_more(old, new)
-    if not deeper and new.end <= old.end:
+    # A limit's holds add to nothing that their sites have sold, so a drop needs its own.
+    becomes_drop = bool(new.request.drop_mw and not old.request.drop_mw)
+    becomes_drop &= calendar_s + 2 * RELAX_S < new.end.timestamp()
+    if not (deeper or becomes_drop) and new.end <= old.end:
         return None
     if calendar_s < old.due.timestamp():
         return window_of(new)

@@ -25,7 +25,7 @@ from wattlease.fleet.sites import Sites
 from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
 from wattlease.fleet.state import ShareHold, Split
 from wattlease.model import api
-from wattlease.model.shares import ShareQuote
+from wattlease.model.shares import LIMIT_SUFFIX, ShareQuote
 from wattlease.model.timing import LeaseTime
 
 SILENT_S = 1.2
@@ -184,6 +184,8 @@ class ShareTalks:
             return []
         holds = [hold for hold in self._asked.get(site, ()) if contact.holds(self.event, hold)]
         old, logged = self.stakes[site].lasting, self._sites.ledger.events.open.get(self.event)
+        if old and old.id.endswith(LIMIT_SUFFIX) and self._turns_a_limit_into_a_drop:
+            old = None
         if old and logged and not contact.has_lost(self.event, old, self._clock.seconds(now)):
             end_s = min(old.end_s, logged.end.timestamp())
             if old.due_s <= self.window.due_s and end_s >= self.window.end_s:
@@ -193,6 +195,11 @@ class ShareTalks:
             for hold in holds
             if contact.will_keep(hold, self.window.due_s, self.window.end_s)
         ]
+
+    @property
+    def _turns_a_limit_into_a_drop(self) -> bool:
+        logged = self._sites.ledger.events.open.get(self.event)
+        return bool(logged and not (logged.request.drop_mw or self.window.of_a_limit))
 
     def _best(self, site: str, now: LeaseTime) -> ShareHold | None:
         return min(self._held(site, now), key=lambda hold: hold.limit_w, default=None)

@@ -128,3 +128,20 @@ def test_a_second_firing_that_finds_too_little_load_leaves_the_first_kept(live):
     call(live, "second")
     live.wait(35)
     assert verdicts(live, "first.1", "second.1") == ["kept", "short"]
+
+
+def test_a_firing_does_not_owe_again_what_a_halls_ended_jobs_gave(live):
+    live.event("hall", 10, 200, 22, drop_mw=3 * MW, hall="0")
+    for job in live.ask(api.ListJobs()).items:
+        if job.hall == "0":
+            live.ask(api.CancelJob(job.id))
+    live.wait(21)
+    assert live.event("site", 10, 120, drop_mw=MW / 4).result == "accepted"
+    live.wait(25)
+    reserve(live, hold_s=10)
+    before_mw = live.power_mw()
+    call(live)
+    live.wait(3)
+    firing = live.ask(api.GetEvent("r.1"))
+    assert before_mw - firing.target_mw == pytest.approx(MW, rel=0.1)
+    assert given_mw(live, before_mw, 8) >= MW

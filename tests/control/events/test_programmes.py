@@ -46,6 +46,13 @@ def test_a_drop_is_stacked_on_the_most_that_others_are_owed_at_once(earlier, sta
     assert sold("own", 30, beside=earlier, kind="limit_mw").target_w == 30e6
 
 
+def test_a_drop_that_is_amended_to_a_limit_is_stacked_on_until_the_limit_applies():
+    amendment = api.AmendEvent("e", 1, limit_mw=30, within_s=30)
+    first = amended(sold("a", 6), amendment, "grid", at(10))
+    assert sold("own", 5, 20, 35, beside=[first]).stacked_w == 6e6
+    assert sold("own", 5, 45, 60, beside=[first]).stacked_w == 0
+
+
 def test_a_hall_adds_only_to_drops_that_its_servers_could_serve():
     earlier = [sold("a", 1), sold("b", 2, hall="0"), sold("c", 4, hall="1")]
     assert sold("own", 5, beside=earlier, hall="0").stacked_w == 3e6
