@@ -216,8 +216,11 @@ class RankLifecycle:
             self._start or self._runner.launched_by(),
         )
         if start and start.token == token:
-            phase_s = start.pattern.phase_s if start.pattern else 0.0
-            reply = Described(token, held.job, held.rank, start.job_id, start.spec, phase_s)
+            phase_s, run_s = 0.0, None if start.sliceable else 0.0
+            if start.pattern:
+                phase_s, run_s = start.pattern.phase_s, start.pattern.run_s
+            told = start.job_id, start.spec, phase_s, start.owner, run_s
+            reply = Described(token, held.job, held.rank, *told)
         self.replies.append(reply)
 
     def begin_history(self) -> None:

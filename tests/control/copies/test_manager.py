@@ -1,6 +1,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.copies.world import World, digest_of, site_with
 from wattlease.model.copies import Synced
