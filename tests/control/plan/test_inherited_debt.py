@@ -7,9 +7,9 @@ from wattlease_lab.scenario.schema import JobGroup
 
 def test_a_new_leader_makes_up_the_energy_that_its_window_is_over():
     live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),))
-    event, physics = live.event("e", 10, 45, drop_mw=0.003), live.cluster.plant.physics
+    event, physics = live.event("e", 10, 100, drop_mw=0.007), live.cluster.plant.physics
     wait_until(live, event.due)
-    for _ in range(50):  # Other software keeps lifting the caps.
+    for _ in range(75):  # Other software keeps lifting the caps.
         for server in range(8):
             physics.reset(server)
         live.wait(0.2)
