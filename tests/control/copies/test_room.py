@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from tests.control.live import LiveSite
 from tests.control.simulated import SCENARIO, Simulated
 from wattlease.cli.storage_text import room, storage_alarms
 from wattlease.model import api
@@ -27,6 +28,20 @@ def test_an_offer_counts_on_parking_only_the_jobs_that_the_stores_have_room_for(
     none, half, exact, ample = (x.ask(api.GetOffer())["firm"][-1]["firm_mw"] for x in sites)
     assert none + 0.002 < half < exact - 0.002
     assert abs(exact - ample) < 0.0005
+
+
+def test_a_first_checkpoint_does_not_take_the_room_that_promised_parking_needs():
+    jobs = (JobGroup("work", JOBS, checkpoint_gb=SIZE_GB),)
+    live = LiveSite(JOBS + 1, layout={"byte_scale": 1e-8}, jobs=jobs)
+    for disk in (store.disk for store in live.cluster.stores):
+        disk.capacity_bytes = disk.used_bytes() + round(85 * disk.bytes_per_gb)
+    live.submit("large", checkpoint="api", checkpoint_gb=80, pause="never")
+    live.wait(30)
+    taken = live.take_offer("e", 120)
+    live.ask(api.CheckpointJob("large"))
+    live.assert_kept(taken)
+    live.wait(120)
+    assert live.ask(api.GetJob("large")).checkpoint
 
 
 def test_status_shows_the_room_and_warns_before_it_is_gone():

@@ -7,7 +7,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask, fitting, select
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting, select
 from wattlease.control.copies.census import COPIES
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
@@ -117,6 +117,7 @@ class Checkpoints:
     decisions: Decisions
     clock: CalendarClock
     outbox: Outbox
+    unpromised_gb: Callable[[SiteSnapshot], float]
 
     def __post_init__(self) -> None:
         self._number = first_number(self.server_table.term)
@@ -156,6 +157,8 @@ class Checkpoints:
             return "a rank is paused or silent"
         if not self.copy_manager.takes_shards(now):
             return "fewer than two stores can take it"
+        if not len(self._with_room(np.array(servers[:1]), snapshot)):
+            return "the stores' last room is kept for jobs that an event must park"
         return "it waits for its turn at the stores, or under the ramp limit"
 
     def holding(self) -> Mask:
@@ -330,7 +333,7 @@ class Checkpoints:
             | self.resting(now)
         )
         heads = np.flatnonzero(wanted & snapshot.has_job)
-        heads = heads[self._routine_after[heads] <= now]
+        heads = self._with_room(heads[self._routine_after[heads] <= now], snapshot)
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return
         # Rehearsals that an earlier leader left go by lot. In a fixed order, a slow one that each
@@ -348,6 +351,20 @@ class Checkpoints:
         for head in self.ramp.claim_saves(heads, snapshot, pressing).tolist():
             if (job := allocations.job_on(head)) and job.spec.can_save:
                 self._begin(job, now)
+
+    def _with_room(self, heads: Ints, snapshot: SiteSnapshot) -> Ints:
+        """Without the first checkpoints that would take the room for promised parking."""
+        sizes_gb = snapshot.allocations.checkpoint_gb
+        if not len(heads) or self.copy_manager.room_gb(snapshot.now) >= 2 * sizes_gb.sum():
+            return heads
+        begun = (x.job for x in self.attempts.values() if not (x.hold or x.job.checkpoint))
+        left_gb = self.unpromised_gb(snapshot) - sum(job.spec.checkpoint_gb for job in begun)
+        fits = np.ones(len(heads), bool)
+        for place, job in enumerate(map(self.allocations.job_on, heads.tolist())):
+            if job and not job.checkpoint:
+                fits[place] = job.spec.checkpoint_gb <= left_gb
+                left_gb -= job.spec.checkpoint_gb * fits[place]
+        return heads[fits]
 
     def _ask(self, snapshot: SiteSnapshot, parking: bool) -> None:
         """Ask the ranks that have not been asked, as far as there is power for their writes."""

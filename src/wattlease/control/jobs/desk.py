@@ -11,6 +11,7 @@ from wattlease.control.jobs.other_scheduler import OtherScheduler
 from wattlease.control.jobs.placement import Placement
 from wattlease.control.jobs.roll_call import RollCaller
 from wattlease.control.jobs.sleep import SleepManager
+from wattlease.control.jobs.store_room import unpromised_gb
 from wattlease.control.jobs.tenants import TenantTeller
 from wattlease.control.jobs.time_limits import TimeKeeper
 from wattlease.control.metering.history import History
@@ -43,7 +44,8 @@ class JobDesk:
         self.instances = InstanceReconciler(
             *site, grants, copies, ramp, decisions, clock, outbox, rng
         )
-        self.checkpoints = Checkpoints(*site, grants, copies, ramp, decisions, clock, outbox)
+        parts = grants, copies, ramp, decisions, clock, outbox
+        self.checkpoints = Checkpoints(*site, *parts, lambda x: unpromised_gb(agendas.current(x)))
         self.roll_call = RollCaller(allocations, term.server_table, grants, copies, decisions)
         self.tenants = TenantTeller(allocations, grants)
         self.time_limits = TimeKeeper(allocations, grants, decisions, clock, now)
