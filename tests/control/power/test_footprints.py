@@ -8,6 +8,9 @@ from msgspec.structs import replace
 from tests.control.events.test_reserves import book, kill_controllers, take_offer
 from tests.control.live import DAY_S, LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.jobs.capacity import Capacity
+from wattlease.control.power.load import SLIP_S
+from wattlease.ledger.entries import JobStopping
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
@@ -62,6 +65,22 @@ def test_no_reserve_is_sold_whose_firing_would_stop_a_bookings_time_limits():
     assert (reserve.result, reserve.feasible_mw) == ("refused", 0) and "'booked'" in reserve.reason
     assert book(live, "later", 0.02, from_s=400, deadline_s=2).result == "accepted"
     live.assert_kept(booked)
+
+
+def test_no_job_restarts_on_a_time_limit_that_its_own_restore_would_stop():
+    live = LiveSite(jobs=HALF_FULL, layout={"storage_gb_per_s": 1.0})
+    terms = {"checkpoint": "api", "checkpoint_gb": 80, "time_limit_s": 200}
+    live.submit("timed", pause="never", **terms)
+    live.wait(5)
+    live.ask(api.CheckpointJob("timed"))
+    live.wait(170)
+    job = live.leader.ledger.job_named["timed"]
+    assert job.checkpoint
+    counted_s = Capacity(live.agenda()).arrival(job, [0]).ends_at - live.snapshot().now
+    crash = JobStopping(job.number, job.token, "crashed", "queued", "a rank failed")
+    live.leader.decisions.decide(job.number, crash)
+    live.wait(counted_s + SLIP_S)
+    assert (job.state, job.checkpoint.token < job.token) == ("failed", True)
 
 
 def test_no_job_starts_on_a_time_limit_that_a_firing_could_stop():

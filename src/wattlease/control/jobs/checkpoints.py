@@ -332,7 +332,7 @@ class Checkpoints:
             | allocations.stopping
             | self.resting(now)
         )
-        heads = np.flatnonzero(wanted & snapshot.has_job)
+        heads: Ints = np.flatnonzero(wanted & snapshot.has_job)
         heads = self._with_room(heads[self._routine_after[heads] <= now], snapshot)
         if not len(heads) or len(self.copy_manager.choose(now)) < 2:
             return

@@ -44,8 +44,8 @@ class JobDesk:
         self.instances = InstanceReconciler(
             *site, grants, copies, ramp, decisions, clock, outbox, rng
         )
-        parts = grants, copies, ramp, decisions, clock, outbox
-        self.checkpoints = Checkpoints(*site, *parts, lambda x: unpromised_gb(agendas.current(x)))
+        parts = *site, grants, copies, ramp, decisions, clock, outbox
+        self.checkpoints = Checkpoints(*parts, lambda x: unpromised_gb(agendas.current(x)))
         self.roll_call = RollCaller(allocations, term.server_table, grants, copies, decisions)
         self.tenants = TenantTeller(allocations, grants)
         self.time_limits = TimeKeeper(allocations, grants, decisions, clock, now)

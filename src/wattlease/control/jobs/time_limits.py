@@ -13,6 +13,7 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.decisions import Decisions
+from wattlease.control.jobs.checkpoints import transfer_s
 from wattlease.control.power.load import SLIP_S
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
@@ -111,6 +112,8 @@ class TimeKeeper:
         """Take in what the ledger says. Its figure stands only for an instance that is new here."""
         limit_s, calendar_s = job.spec.time_limit_s or NEVER, self.clock.seconds(now)
         unheld_end_s = (job.started_at.timestamp() if job.started_at else calendar_s) + limit_s
+        if job.checkpoint and job.checkpoint.token != job.token:
+            unheld_end_s += transfer_s(job.spec.checkpoint_gb, self.allocations.inventory.site)
         at_s = NEVER if job.left_at_s is None else job.left_at_s
         self._logged_s[head] = NEVER if job.left_s is None else job.left_s
         self._logged_at_s[head] = at_s
