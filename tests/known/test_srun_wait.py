@@ -15,14 +15,15 @@ pytestmark = test_real_slurm.pytestmark
 
 def is_spared(folder: Path) -> bool:
     slurm = RealSlurm(folder, ["g1"])
-    job = slurm.submit("srun --wait=30 sh -c 'echo begun; sleep 900'", "--ntasks=2")
+    (folder / "inner.sh").write_text("srun --wait=30 sh -c 'echo begun; sleep 900'", "utf-8")
+    job = slurm.submit("sh inner.sh", "--ntasks=2")
     eventually(lambda: "begun" in slurm.output(job), 60)
     world = OnRealSlurm()
     eventually(lambda: world.run() or world.cluster.live, 60)
     return world.cluster.live[0].spec.full_speed
 
 
-@known("Slurm shows nobody a step's own --wait")
+@known("Slurm shows nobody a step's own --wait, and this one is not in the batch script")
 def test_a_job_whose_srun_kills_stragglers_is_not_slowed(tmp_path_factory):
     inside = [*test_real_slurm.UNSHARE, "sh", "-c", test_real_slurm.PREPARE, "sh"]
     program = [sys.executable, "-m", "tests.known.test_srun_wait", tmp_path_factory.mktemp("s")]

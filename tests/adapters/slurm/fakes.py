@@ -69,6 +69,7 @@ class FakeSlurm:
         self.timed_out: list[str] = []
         """A job whose step times out ends with it."""
         self.own_prolog_s = 0.0
+        self.scripts: dict[str, str] = {}
         self.finished: list[str] = []
         self.finishes_after_s: dict[str, float] = {}
         self._later_s: Counter[str] = Counter()
@@ -121,6 +122,11 @@ class FakeSlurm:
         """As `deploy/wattlease-slurm-prolog` does, for a job that cannot be requeued."""
         note = re.search(rf"wattlease-start={job.started_at:.0f}:(\d+)", job.admin_comment)
         begins_at = job.started_at + self.own_prolog_s
+        holds = (hold for hold in self.holds if not hold.nodes.isdisjoint(job.nodes))
+        heard = re.findall(r",heard=(\d+)", " ".join(self.comments.values()))
+        is_judged = note or self.now - max(map(int, heard), default=0) < 15
+        if not is_judged and any(x.overlaps(self.now, self.now + job.limit_s) for x in holds):
+            return
         if self.now >= max(int(note[1]) if note else begins_at + 30, begins_at):
             self._later_s[job.id] = self.now - job.started_at
             self.change(job.id, state="RUNNING")
@@ -185,6 +191,9 @@ class FakeSlurm:
 
     def most_nodes(self, job):
         return self.needs_nodes.get(job.id, job.node_count)
+
+    def script(self, job):
+        return self.scripts.get(job.id, "")
 
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])

@@ -275,14 +275,12 @@ def test_a_job_that_is_cancelled_is_sliced_while_it_saves(yard):
 
 def with_prolog(folder: Path) -> str:
     """The line of slurm.conf. Slurm gives a prolog no environment in which to find the cluster."""
-    ours, wrapper = (
-        Path(__file__).parents[3] / "deploy/wattlease-slurm-prolog",
-        folder / "wattlease",
-    )
+    ours = (Path(__file__).parents[3] / "deploy/wattlease-slurm-prolog").read_text("utf-8")
     variables = f"SLURM_CONF={folder}/slurm.conf PATH={shlex.quote(os.environ['PATH'])}"
-    wrapper.write_text(f"#!/bin/sh\n{variables} exec {ours}\n", "utf-8")
-    wrapper.chmod(0o755)
-    return f"PrologSlurmctld={wrapper}"
+    installed = folder / "wattlease"
+    installed.write_text(ours.replace("export PATH", f"export {variables}"), "utf-8")
+    installed.chmod(0o755)
+    return f"PrologSlurmctld={installed}"
 
 
 def test_the_prolog_stops_the_starts_that_get_past_a_hold(yard):
@@ -312,6 +310,49 @@ def test_the_prolog_stops_the_starts_that_get_past_a_hold(yard):
 def test_with_no_adapter_the_prolog_lets_a_job_start(yard):
     slurm = RealSlurm(yard.results, ["g1"], with_prolog(yard.results))
     slurm.wait_for("COMPLETED", slurm.submit("true"), timeout_s=90)
+
+
+def test_with_no_adapter_the_prolog_stops_only_a_job_that_could_meet_a_hold(yard):
+    slurm = RealSlurm(yard.results, ["g1", "g2", "elsewhere"], with_prolog(yard.results))
+    world = OnRealSlurm()
+    world.cluster.book(7200, 600)
+    world.run()
+    short = slurm.submit("true", "--time=5", "--nodelist=g2")
+    outside = slurm.submit("true", "--nodelist=elsewhere")
+    naming = slurm.submit("echo begun", "--no-requeue", f"--reservation={holds()[0].name}", "-wg1")
+    slurm.wait_for("CONFIGURING", naming)
+    patient_until = time.time() + 40
+    slurm.wait_for("COMPLETED", short, outside, timeout_s=120)
+    time.sleep(max(patient_until - time.time(), 0))
+    assert slurm.show(naming, "JobState") == "CONFIGURING"
+    world.cluster.grants = 1
+    eventually(lambda: world.run() or slurm.output(naming), 60)
+
+
+def test_with_every_adapter_dead_slurmctld_has_a_job_lent_the_events_that_it_meets(yard):
+    slurm = RealSlurm(yard.results, ["g1"], with_prolog(yard.results))
+    world = OnRealSlurm()
+    slurm.submit("sleep 900", "--time=1", "--array=1")
+    eventually(lambda: world.run() or world.cluster.live, 60)
+    world.cluster.book(30, 1800)
+    eventually(lambda: world.run() or "wattlease-events" in str(world.slurm.node_comments()))
+    [before] = world.slurm.placed()
+    for loans in (1, 2):
+        least_min = before.limit_min + loans
+        eventually(lambda n=least_min: time.sleep(1) or world.slurm.placed()[0].limit_min >= n, 150)
+    [job] = world.slurm.placed()
+    note = note_of(job)
+    assert (note.limit_min, note.lent_min) == (job.limit_min, job.limit_min - 1)
+    assert 60 * note.lent_min <= time.time() - world.cluster.windows[0][0] + 62
+
+
+def test_a_job_whose_srun_kills_stragglers_is_not_slowed(yard):
+    slurm = RealSlurm(yard.results, ["g1", "g2"])
+    jobs = [slurm.submit(f"srun --wait={wait_s} sleep 900", "--ntasks=2") for wait_s in (30, 0)]
+    world = OnRealSlurm()
+    eventually(lambda: world.run() or len(world.cluster.live) == 2, 60)
+    spared = {view.spec.external: view.spec.full_speed for view in world.cluster.live}
+    assert [spared[f"slurm:{job}"] for job in jobs] == [True, False]
 
 
 def test_with_no_adapter_a_hold_ends_in_steps(yard, monkeypatch):

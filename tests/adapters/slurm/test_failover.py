@@ -100,7 +100,7 @@ def test_a_job_with_seconds_left_outlasts_a_pause_with_no_adapter_and_no_leader(
 
 
 def test_with_every_adapter_dead_for_longer_than_the_overtime_a_job_reaches_its_limit(world):
-    """The manual states this limit."""
+    """This site has no prolog, whose script would lend the time."""
     world.slurm.add(1, "g1", limit_min=1)
     world.cluster.book(30, 1800)
     world.run()
@@ -108,6 +108,15 @@ def test_with_every_adapter_dead_for_longer_than_the_overtime_a_job_reaches_its_
     assert world.running()
     world.run(2, adapter=False)
     assert world.slurm.timed_out == ["1"]
+
+
+def test_a_step_that_a_booking_could_slow_outlasts_it_with_every_adapter_dead(world):
+    world.slurm.add(1, "g1")
+    world.slurm.step_list = [JobStep("1", "0", 20, world.slurm.now)]
+    world.cluster.book(30, 1800)
+    world.run()
+    world.run(1900, adapter=False)
+    assert world.running()
 
 
 def test_two_adapters_that_both_act_lend_once(world):

@@ -92,3 +92,23 @@ def test_jobs_that_take_turns_on_a_cpu_count_as_lasting_that_much_longer(world):
     world.cluster.grants = 1
     world.run(8)
     assert world.running() == ["1"] and world.cluster.occupied[-1]["g1"] > 4 * 1200
+
+
+@pytest.mark.parametrize("way", ["MAINT", "names the hold"])
+def test_a_job_that_gets_past_the_hold_while_no_leader_answers_waits(world, way):
+    start_unheld(world, way)
+    world.cluster.down = True
+    world.run(590)
+    assert not world.running()
+
+
+def test_a_granted_job_whose_limit_slurm_will_not_raise_is_asked_for_at_full_speed(world):
+    world.cluster.book(3600, 600)
+    world.cluster.grants, world.slurm.unraisable = 1, {"1"}
+    world.run()
+    world.slurm.add(1, limit_min=600)
+    world.run(20)
+    assert not world.running() and "full speed" in world.cluster.asked[-1]
+    world.cluster.grants = 1
+    world.run(10)
+    assert world.running() == ["1"]

@@ -15,7 +15,14 @@ def specs(world):
     return {view.servers: view.spec for view in world.cluster.live}
 
 
-def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights(world):
+def test_an_owner_gets_no_deeper_slices_than_the_site_has_allowed_time_to_save_for(world):
+    world.slurm.add(1, "g1", comment="wattlease:least_run=0.01")
+    world.run()
+    assert specs(world)["g1",].least_run is None
+
+
+def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights():
+    world = World(default={"least_run": 0.1})
     world.slurm.add(1, "g1", "g2", comment="wattlease:least_run=0.1,workload=infer")
     world.slurm.add(2, "g2", "g5", comment="wattlease:least_run=0.5,longest_stall_s=1")
     world.slurm.add(3, "g3", comment="wattlease:least_run=0.1")

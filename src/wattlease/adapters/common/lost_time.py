@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol
 from wattlease.adapters.common.ports import ClusterApi, HoldSpan
 from wattlease.adapters.common.registry import external_jobs
 from wattlease.model.api import LOAN_LEAD_S, lent_from
-from wattlease.model.views import JobView, Status
+from wattlease.model.views import EventView, JobView, Status
 
 LEAST_OVERTIME_S = 300.0
 """How long a job must be able to run past its limit, if we are to slow it. It then outlives a
@@ -51,14 +51,24 @@ def event_spans(status: Status, now: float) -> list[HoldSpan]:
     """Of the events that have begun to slow jobs, on our own clock."""
     spans = []
     for event in status.events:
-        due = min((target.since for target in event.targets), default=event.due)
-        times = lent_from(event.start, due), event.end
-        since, until = (now + (at - status.at).total_seconds() for at in times)
+        since, until = _span(event, status, now)
         if event.state == "shedding" and since - LOAN_LEAD_S <= now:
             since = min(since, now)
         if event.targets and since <= now:
             spans.append(HoldSpan(since, until))
     return spans
+
+
+def accepted_spans(status: Status, now: float) -> list[HoldSpan]:
+    """Of the events that are booked or in force, on our own clock."""
+    spans = (_span(event, status, now) for event in status.events if event.targets)
+    return sorted(span for span in spans if max(span.since, now) < span.until)
+
+
+def _span(event: EventView, status: Status, now: float) -> HoldSpan:
+    due = min((target.since for target in event.targets), default=event.due)
+    times = lent_from(event.start, due), event.end
+    return HoldSpan(*(now + (at - status.at).total_seconds() for at in times))
 
 
 def event_in_force(events: list[HoldSpan], now: float) -> HoldSpan | None:

@@ -1,10 +1,12 @@
 """The active adapter's pass over both sides."""
 
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 
 from wattlease.adapters.common.faults import Faults
-from wattlease.adapters.common.lost_time import LostTime
-from wattlease.adapters.common.ports import ClusterApi, Needed
+from wattlease.adapters.common.lost_time import LostTime, accepted_spans
+from wattlease.adapters.common.ports import ClusterApi, HoldSpan, Needed
 from wattlease.adapters.slurm.full_speed import FullSpeed
 from wattlease.adapters.slurm.gate import ReservationGate
 from wattlease.adapters.slurm.grants import StartGrants
@@ -16,6 +18,7 @@ from wattlease.adapters.slurm.raises import judge_raises
 from wattlease.adapters.slurm.registration import SlurmRegistry
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
 from wattlease.adapters.slurm.starts import Starts
+from wattlease.adapters.slurm.stragglers import Stragglers
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.site import Site
 from wattlease.runner.slurm import PREFIX
@@ -30,6 +33,7 @@ class ActiveAdapter:
         settings: SlurmSettings,
         slurm: Slurm,
         cluster: ClusterApi,
+        announce: Callable[[list[HoldSpan]], None],
         faults: Faults,
         settled_at: float,
         now: float,
@@ -40,6 +44,7 @@ class ActiveAdapter:
         self._site = site
         self._slurm = slurm
         self._cluster = cluster
+        self._announce = announce
         self._faults = faults
         self._registry = SlurmRegistry(site, rules, cluster, log)
         self._gate = ReservationGate(slurm, log)
@@ -47,7 +52,9 @@ class ActiveAdapter:
         self._limits = TimeLimits(slurm, self._lost, log)
         self._grants = StartGrants(site, rules, FullSpeed(self._limits), cluster, log)
         self._starts = Starts(site, slurm, self._gate, self._grants, log)
-        self._permits = Permits(slurm, self._grants, log)
+        self._permits = Permits(slurm, self._grants, self._limits, log)
+        self._stragglers = Stragglers(slurm.script)
+        self._events: list[HoldSpan] = []
         self._policy: tuple[float, Policy] | None = None
         self.heard_at = now
         """When a leader last took a report."""
@@ -74,7 +81,9 @@ class ActiveAdapter:
         waiting = [job for job in placed if is_kept_waiting(job, now)]
         jobs = [job for job in placed if not (job.ending or is_kept_waiting(job, now))]
         steps, reservations = slurm.steps(), slurm.reservations()
-        return SlurmView(now, jobs, steps, reservations, self._policy[1], ending, waiting)
+        self._stragglers.begin_pass(now)
+        known = self._events, self._stragglers.are_killed_by
+        return SlurmView(now, jobs, steps, reservations, self._policy[1], ending, waiting, *known)
 
     def _follow(self, view: SlurmView) -> None:
         now, trying, ours = view.now, self._faults.trying, view.on(self._site.index_of.keys())
@@ -101,6 +110,9 @@ class ActiveAdapter:
             if needed or self._faults.refused("report"):
                 unknown = self._registry.unregistered(view.free_at)
                 status = self._lost.ask(self._cluster, PREFIX, ours, unknown, now)
+                self._events = accepted_spans(status, now)
+                self._announce(self._events)
+                view = replace(view, events=self._events)
         if needed and status is not None:
             self._grants.hear(status, self._registry.unshared(self._lost.paused))
             with trying("judge_raises", now):
@@ -129,5 +141,7 @@ class ActiveAdapter:
         starts, untried = self._starts, self._limits.untried(view, ours)
         untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
         spared = self._limits.spared(view)
+        unread = [job for job in ours if self._stragglers.is_unread(job) and job.id not in spared]
+        untried |= view.with_components(unread)
         running = RunningJobs(view.jobs, view.ending, spared, starts.in_event, self._lost.paused)
         self._registry.follow(running, untried, starts.starting, starts.next_at, view.now)

@@ -1,15 +1,19 @@
 """The Slurm adapter, and where it keeps the note that says which one is active."""
 
+import re
 from collections.abc import Container
 from functools import partial
 
 from wattlease.adapters.common.adapter import SeatedAdapter
-from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.common.ports import ClusterApi, HoldSpan, LogPort
 from wattlease.adapters.common.seat import NOTE, AdapterSeat, SeatNote
 from wattlease.adapters.slurm.active import ActiveAdapter
 from wattlease.adapters.slurm.ports import Slurm
 from wattlease.adapters.slurm.rules import SlurmSettings
 from wattlease.model.site import Site
+
+EVENTS_NOTE = re.compile(r" ?wattlease-events=(\S*)")
+NOTED_EVENTS = 24
 
 
 class NodeCommentBoard:
@@ -20,6 +24,17 @@ class NodeCommentBoard:
         self._servers = servers
         self._place: tuple[str, str] | None = None
         """The node that has the note or is to get it, and the rest of its comment."""
+        self._events: list[HoldSpan] | None = None
+
+    def announce(self, events: list[HoldSpan]) -> None:
+        """With every adapter dead, the prolog's script lends time for these. They come in order."""
+        merged: list[HoldSpan] = []
+        for event in events:
+            if merged and event.since <= merged[-1].until:
+                merged[-1] = HoldSpan(merged[-1].since, max(merged[-1].until, event.until))
+            else:
+                merged.append(event)
+        self._events = merged[:NOTED_EVENTS]
 
     def read(self) -> SeatNote | None:
         comments = {x: it for x, it in self._slurm.node_comments().items() if x in self._servers}
@@ -31,6 +46,9 @@ class NodeCommentBoard:
     def write(self, note: SeatNote) -> None:
         if self._place:
             node, rest = self._place
+            if self._events is not None:
+                spans = ",".join(f"{since:.0f}-{until:.0f}" for since, until in self._events)
+                rest = EVENTS_NOTE.sub("", rest) + (f" wattlease-events={spans}" if spans else "")
             self._slurm.comment_node(node, f"{rest} {note}".lstrip())
 
 
@@ -45,6 +63,7 @@ class SlurmAdapter(SeatedAdapter):
         log: LogPort,
     ) -> None:
         """No other adapter that is running may have this `name`."""
-        seat = AdapterSeat(name, NodeCommentBoard(slurm, site.index_of), settings.poll_s)
-        activate = partial(ActiveAdapter, site, settings, slurm, cluster)
+        board = NodeCommentBoard(slurm, site.index_of)
+        seat = AdapterSeat(name, board, settings.poll_s)
+        activate = partial(ActiveAdapter, site, settings, slurm, cluster, board.announce)
         super().__init__(site, seat, activate, cluster, log)

@@ -77,6 +77,14 @@ class SlurmCommands:
         except SlurmError:  # It may have just been cancelled.
             return math.inf
 
+    def script(self, job: QueueEntry) -> str:
+        try:
+            return _run("scontrol", "write", "batch_script", job.whole, "-")
+        except SlurmSilentError:
+            raise
+        except SlurmError:
+            return ""
+
     def steps(self) -> list[JobStep]:
         with _reading("squeue"):
             rows = _table(_SQUEUE, parsing.STEP_COLUMNS, "--steps")

@@ -8,7 +8,7 @@ from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
 from wattlease.adapters.slurm.limits import why_unlendable
-from wattlease.adapters.slurm.ports import QueueEntry
+from wattlease.adapters.slurm.ports import QueueEntry, nodes_of
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.api import GRANT_LIFE_S, NAMED_STARTS_FROM_FORMAT, ExternalPause, ReserveStart
@@ -47,6 +47,8 @@ class StartGrants:
         """By handle, until the job must have been seen to start."""
         self._starting: dict[str, QueueEntry] = {}
         """The same jobs."""
+        self._at_full_speed: set[str] = set()
+        """The handles of those whose grants do not count on slowing them."""
         self._registering = False
         self._takes_names = False
         self.unjoinable: set[str] = set()
@@ -66,6 +68,7 @@ class StartGrants:
             x: at for x, at in self._granted_at.items() if now - at < 2 * GRANT_LIFE_S
         }
         self._starting = {x: job for x, job in self._starting.items() if x in self._granted_at}
+        self._at_full_speed &= self._granted_at.keys()
         recent = {each: at for each, at in self._refused_at.items() if 0 <= now - at < ASK_AGAIN_S}
         self._refused_at = {} if holding else recent
 
@@ -124,20 +127,31 @@ class StartGrants:
     def granted(self, job: QueueEntry, question: Question, now: float) -> bool:
         if granted := self.is_worth_asking(question, now) and self._ask(question, now):
             self._rules.granted(job, question.pause)
-            self._granted_at[job.handle], self._starting[job.handle] = now, job
+            self._note_grant(job, question, now)
         return granted
 
-    def was_granted(self, job: QueueEntry) -> bool:
+    def _note_grant(self, job: QueueEntry, question: Question, now: float) -> None:
+        self._granted_at[job.handle], self._starting[job.handle] = now, job
+        (self._at_full_speed.add if question.full_speed else self._at_full_speed.discard)(
+            job.handle
+        )
+
+    def was_granted(self, job: QueueEntry, at_full_speed: bool = False) -> bool:
+        if at_full_speed and job.handle not in self._at_full_speed:
+            return False
         return (
             0 <= job.started_at + 1 - self._granted_at.get(job.handle, math.inf) <= GRANT_LIFE_S + 2
         )
 
-    def may_start(self, job: QueueEntry, view: SlurmView) -> bool:
+    def may_start(self, job: QueueEntry, view: SlurmView, at_full_speed: bool = False) -> bool:
         """For one that Slurm has given nodes, though it had no grant."""
-        shares = any(x.id != job.id and not set(x.nodes).isdisjoint(job.nodes) for x in view.jobs)
-        if shares and not self.unjoinable.isdisjoint(job.nodes):
+        joined = [x for x in view.jobs if x.id != job.id and not set(x.nodes).isdisjoint(job.nodes)]
+        if (shares := bool(joined)) and not self.unjoinable.isdisjoint(job.nodes):
             return False
         question = self.question_on(job, job.nodes, shares, view)
+        if question and at_full_speed:
+            nodes = nodes_of([job, *joined])
+            question = self._named(self._at_worst(nodes, question.for_s, shares, True), nodes)
         return question is None or self.granted(job, question, view.now)
 
     def granted_nodes(self, job: QueueEntry, nodes: Collection[str], view: SlurmView) -> bool:
@@ -149,7 +163,7 @@ class StartGrants:
         if question is None:
             return True
         if granted := self.is_worth_asking(question, view.now) and self._ask(question, view.now):
-            self._granted_at[job.handle], self._starting[job.handle] = view.now, job
+            self._note_grant(job, question, view.now)
         return granted
 
     def may_run_on(self, job: QueueEntry, for_s: float, view: SlurmView) -> bool:

@@ -1,7 +1,8 @@
 """Gives Slurm's jobs the time that they have lost, and names those that can be given none.
 
 Slurm itself lets a job run for some minutes of overtime past its limit. So no loan has to come in
-time: one that an adapter's death delays is made by the next adapter.
+time: one that an adapter's death delays is made by the next adapter. An event can outlast that
+overtime, so with no adapter at all, `deploy/wattlease-slurm-prolog` lends for it.
 """
 
 import math
@@ -17,6 +18,7 @@ from wattlease.adapters.common.ports import LogPort
 from wattlease.adapters.slurm.holds import is_hold, make_refuge
 from wattlease.adapters.slurm.notes import LoanNote, note_of, with_note
 from wattlease.adapters.slurm.ports import (
+    YEAR_MIN,
     JobChange,
     JobStep,
     Policy,
@@ -52,6 +54,7 @@ def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
         "its record cannot be read": job.unreadable,
         "a budget of minutes applies to it": _is_budgeted(job, policy),
         "WaitTime is set": policy.kills_stragglers,
+        "its script has srun --wait": view.kills_stragglers(job),
         "its reservation would be purged": (
             evicted and reservation is not None and "PURGE_COMP" in reservation.flags
         ),
@@ -112,6 +115,13 @@ class TimeLimits:
         ]
         return view.with_components(waiting)
 
+    def would_take_a_loan(self, job: QueueEntry) -> bool:
+        """For one that has its nodes, and has yet to start. Slurm can be asked only by trying."""
+        if job.limit_min is None or job.limit_min >= YEAR_MIN or note_of(job):
+            return True
+        trials = (JobChange(limit_min=each) for each in (job.limit_min + 1, job.limit_min))
+        return all(self._send(job, partial(self._slurm.change_job, job, x)) for x in trials)
+
     def update(
         self, view: SlurmView, jobs: list[QueueEntry], raises: Mapping[str, bool], watching: bool
     ) -> bool:
@@ -168,11 +178,8 @@ class TimeLimits:
             return owed.minutes if owed else 0
 
         unlent_s = partial(self._lost.unlent_s, job.id) if watching else None
-        of_steps = list(
-            step_requests(
-                self._slurm, job, steps, old.until, owed_min, unlent_s, self._overruns, now
-            )
-        )
+        terms = old.until, owed_min, unlent_s, self._overruns
+        of_steps = list(step_requests(self._slurm, job, steps, *terms, view.events, now))
         overrun_min = self._overruns.minutes(job.id)
         limit_min = old.limit_min if may_stand is False else job.limit_min
         note = old._replace(limit_min=limit_min) if may_stand or job.limit_s < old.limit_s else old

@@ -9,6 +9,7 @@ import re
 from wattlease.adapters.common.ports import HoldSpan, LogPort
 from wattlease.adapters.slurm.grants import StartGrants
 from wattlease.adapters.slurm.holds import LINGER_S
+from wattlease.adapters.slurm.limits import TimeLimits
 from wattlease.adapters.slurm.parsing import PROLOG_S
 from wattlease.adapters.slurm.ports import (
     JobChange,
@@ -37,10 +38,12 @@ def is_kept_waiting(job: QueueEntry, now: float) -> bool:
 
 
 class Permits:
-    def __init__(self, slurm: Slurm, grants: StartGrants, log: LogPort) -> None:
+    def __init__(self, slurm: Slurm, grants: StartGrants, limits: TimeLimits, log: LogPort) -> None:
         self._slurm = slurm
         self._grants = grants
+        self._limits = limits
         self._log = log
+        self._lendable: dict[str, bool] = {}
 
     def give(
         self, view: SlurmView, ours: list[QueueEntry], spans: list[HoldSpan]
@@ -48,6 +51,7 @@ class Permits:
         """`spans` must be the answer to a report of this view. Gives the changes, by job id."""
         now, on_site, changes = view.now, {job.id for job in ours}, {}
         starting = [job for job in view.jobs + view.waiting if job.state == "CONFIGURING"]
+        self._lendable = {x.id: self._lendable[x.id] for x in starting if x.id in self._lendable}
         verdicts = []
         for job in starting if view.policy.has_our_prolog else ():
             old = _not_before(job)
@@ -75,6 +79,17 @@ class Permits:
         """When it may start, if no adapter says otherwise."""
         now, for_s = view.now, view.policy.longest_run_s(job)
         reached = [span for span in spans if span.since < now + for_s]
-        if not reached or self._grants.was_granted(job) or self._grants.may_start(job, view):
+        if not reached or self._is_granted(job, view):
             return now
         return max(span.until for span in reached) + LINGER_S
+
+    def _is_granted(self, job: QueueEntry, view: SlurmView) -> bool:
+        """A grant that counted on slowing it is void if Slurm will not raise its limit."""
+        grants = self._grants
+        if grants.was_granted(job, at_full_speed=True):
+            return True
+        if job.id not in self._lendable:
+            self._lendable[job.id] = self._limits.would_take_a_loan(job)
+        if self._lendable[job.id]:
+            return grants.was_granted(job) or grants.may_start(job, view)
+        return grants.may_start(job, view, at_full_speed=True)

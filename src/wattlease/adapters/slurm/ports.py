@@ -245,6 +245,9 @@ class Slurm(Protocol):
     def most_nodes(self, job: QueueEntry) -> float:
         """That a waiting job could start on. Without `--nodes`, `node_count` is only the least."""
 
+    def script(self, job: QueueEntry) -> str:
+        """Empty if it is no batch job."""
+
     def steps(self) -> list[JobStep]: ...
 
     def nodes(self) -> list[SlurmNode]: ...

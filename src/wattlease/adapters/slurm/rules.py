@@ -164,8 +164,11 @@ class JobRules:
         for partition in partitions:
             rule = rule.under(settings.partitions.get(partition, Rule()))
         rule = rule.under(settings.qos.get(qos, Rule()))
+        deepest = rule.least_run  # `KillWait` leaves a job its time to save in no deeper slices.
         with suppress(ValueError):
             rule = rule.under_owners(self._comment(comment), settings.max_comment_weight)
+        if (rule.least_run or LEAST_RUN) < (deepest or LEAST_RUN):
+            rule = msgspec.structs.replace(rule, least_run=deepest)
         # Slurm may tell any job to end, and a frozen one could not save before it was killed.
         return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 

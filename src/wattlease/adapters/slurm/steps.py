@@ -1,7 +1,8 @@
 """Keeps a step's own limit, from `srun --time`, from ending it while we slow it.
 
-Slurm gives a step no overtime. So the limit is lifted out of reach before it comes near, and is
-put back once the step has had its time. With no adapter, the step runs on until its job ends.
+Slurm gives a step no overtime. So the limit is lifted out of reach before it comes near, or as
+soon as an accepted event could slow the step. It is put back once the step has had its time. With
+no adapter, the step runs on until its job ends.
 """
 
 import math
@@ -9,6 +10,7 @@ from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
 from wattlease.adapters.common.lost_time import LEAST_OVERTIME_S
+from wattlease.adapters.common.ports import HoldSpan
 from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S
 from wattlease.adapters.slurm.ports import JobStep, QueueEntry, Slurm
 
@@ -71,6 +73,7 @@ def step_requests(
     owed_min: Callable[[float], int],
     unlent_s: Callable[[float], float] | None,
     overruns: Overruns,
+    events: list[HoldSpan],
     now: float,
 ) -> Iterator[Callable[[], None]]:
     """`owed_min` gives what is owed to one that has been paid up to a moment.
@@ -94,6 +97,7 @@ def step_requests(
         if unlifted:  # It began in time that its job had been lent in advance.
             minutes += math.ceil(max(paid_until - step.started_at, 0) / 60)
         near = own_end(step) < now + LEAST_OVERTIME_S
+        near = near or any(event.since < own_end(step) for event in events)
         if lifted and not minutes and unlent_s and _due(step, unlent_s(step.started_at)) <= now:
             yield partial(end, step)
         elif minutes or split or (near and unlifted):

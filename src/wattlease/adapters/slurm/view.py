@@ -8,6 +8,7 @@ from functools import cached_property
 
 from msgspec import structs
 
+from wattlease.adapters.common.ports import HoldSpan
 from wattlease.adapters.slurm.notes import allowed_end
 from wattlease.adapters.slurm.ports import JobChange, JobStep, Policy, QueueEntry, SlurmReservation
 from wattlease.model.api import Occupied
@@ -27,6 +28,10 @@ class SlurmView:
     """Those that are on their way out. They are not in `jobs`."""
     waiting: list[QueueEntry] = field(default_factory=list)
     """Nor are those that have their nodes, and that our prolog keeps from starting."""
+    events: list[HoldSpan] = field(default_factory=list)
+    """Those that are accepted and not over, as last heard."""
+    kills_stragglers: Callable[[QueueEntry], bool] = lambda _: False
+    """Whether a job's own `srun` would, by its `--wait`."""
 
     def after(self, changes: Mapping[str, JobChange]) -> "SlurmView":
         """So that a later change in this pass keeps the notes that these have written."""
