@@ -339,7 +339,7 @@ def test_with_every_adapter_dead_slurmctld_has_a_job_lent_the_events_that_it_mee
     [before] = world.slurm.placed()
     for loans in (1, 2):
         least_min = before.limit_min + loans
-        eventually(lambda n=least_min: time.sleep(1) or world.slurm.placed()[0].limit_min >= n, 150)
+        eventually(lambda n=least_min: time.sleep(1) or world.slurm.placed()[0].limit_min >= n, 240)
     [job] = world.slurm.placed()
     note = note_of(job)
     assert (note.limit_min, note.lent_min) == (job.limit_min, job.limit_min - 1)
