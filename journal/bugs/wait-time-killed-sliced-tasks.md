@@ -6,7 +6,7 @@
 
 **Cause.** The adapter knew nothing of that timer, which runs inside `srun` and cannot be moved.
 
-**Fix.** With `WaitTime` set, no job can be lent time, so all count at full speed. A job's own `srun --wait` is still open: no command of Slurm's shows it. An agent could see it on the one node where `srun` runs, but only once the step has begun, when an event may already count on the job.
+**Fix.** With `WaitTime` set, no job can be lent time, so all count at full speed. A job's own `srun --wait` is [another bug](srun-wait-kills-sliced-tasks.md): no command of Slurm's shows it. An agent could see it on the one node where `srun` runs, but only once the step has begun, when an event may already count on the job.
 
 **Test.** `test_no_job_is_slowed_where_srun_kills_stragglers`, and `test_wait_time_is_read`.
 

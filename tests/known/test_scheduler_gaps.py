@@ -1,0 +1,40 @@
+"""Clocks that nobody moves, and starts that nobody grants."""
+
+from tests.adapters.kubernetes.fakes import KubeWorld
+from tests.adapters.slurm.fakes import OVERTIME_S, World
+from tests.known.marks import known, require
+
+
+@known("only a live adapter takes a job out of a reservation that has ended")
+def test_a_slowed_job_outlasts_its_reservation_with_every_adapter_dead():
+    world = World()
+    world.slurm.book("class", "g1", 0, 120)
+    world.slurm.add(1, "g1", reservation="class")
+    world.cluster.book(30, 1800)
+    world.run(5)
+    world.run(1800, adapter=False)
+    assert world.running()
+
+
+@known("a loan for a failure passes no gate, since to refuse it would kill the job")
+def test_time_that_is_lent_for_a_failure_carries_no_job_into_a_booking():
+    world = World(default={"pause": "never"})
+    world.cluster.book(1500 + OVERTIME_S, 60)
+    world.slurm.add(1, limit_min=18)
+    world.run(5)
+    require(world.running() and not world.cluster.asked, "the job needed a grant")
+    world.cluster.down = True
+    world.run(900)
+    world.cluster.down = False
+    world.run(600 + OVERTIME_S)
+    assert not world.running()
+
+
+@known("it passes no gate, so to spare it could break the promise")
+def test_a_pod_of_another_namespace_is_not_capped_against_its_own_deadline():
+    world = KubeWorld()
+    world.add("large", "g1", 56)
+    world.arm_reserve()
+    world.add("outsider", "g1", spec={"activeDeadlineSeconds": 60}, namespace="web")
+    world.run(20)
+    assert world.specs()["g1"].full_speed
