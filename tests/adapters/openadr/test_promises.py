@@ -65,6 +65,13 @@ def test_a_change_that_is_seen_late_gets_opt_in_only_if_nothing_was_missed(ven, 
     assert (ven.works(), ven.owes) == (said, {"e/0/1of1": owed})
 
 
+def test_an_event_that_is_seen_late_in_a_long_ramp_starts_when_there_is_a_baseline():
+    ven = Ven()
+    assert ven.hears(version(0, 6, each_s=3600, ramp="PT10M"), at_s=240) == IN
+    [part] = ven.book.parts.values()
+    assert (part.start, part.due) == (NOON + seconds(240), NOON + seconds(600))
+
+
 @pytest.mark.parametrize("was_a_limit", [False, True])
 def test_what_another_programme_is_owed_hides_no_deeper_drop(ven, was_a_limit):
     part, now = ven.book.records["openadr/e/0/1of1"], ven.book.calendar()

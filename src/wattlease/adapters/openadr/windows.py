@@ -12,6 +12,8 @@ AT_ONCE = timedelta(seconds=1)
 """An interval that begins this soon after it was issued is meant to begin at once."""
 NEARLY_DUE = timedelta(seconds=2)
 """A deadline that is this close is tried, but is as good as passed."""
+STALE = timedelta(seconds=60)
+"""An older start gives way to the present, since the cluster keeps only minutes of readings."""
 LONGEST = timedelta(days=7)
 """The API's longest hold. A longer interval is promised a week at a time."""
 RENEWAL = timedelta(days=1)
@@ -44,8 +46,8 @@ class Window:
     def ramps(self, calendar: Callable[[], datetime]) -> Iterator[RampPeriod]:
         """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
         late = self._is_late(calendar())
-        if calendar() < self.ramp.due:
-            yield self.ramp
+        if (now := calendar()) < self.ramp.due:
+            yield self.ramp._replace(start=now) if self.ramp.start < now - STALE else self.ramp
         hurried = [length for length in HURRIED if self.owed and length < self.ramp_up]
         for length in (*hurried, self.ramp_up) if late else ():
             if (start := max(calendar(), self.step.begin)) < self.step.end:
