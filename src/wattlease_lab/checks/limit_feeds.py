@@ -64,7 +64,7 @@ def feeds(record: DrillRecord) -> list[LimitFeed]:
     """The standing limits that were answered, in the order in which they were booked."""
     answers = {line.id: line for line in reversed(record.lines(StandingLimitAnswer))}
     found = []
-    for sent in record.lines(StandingLimitSent):
+    for sent in record.periods(StandingLimitSent):
         before = record.meter.between(sent.t_s - BASELINE_S, sent.t_s)
         if sent.id in answers and len(before):
             limits = [limit for limit in record.lines(LimitSent) if limit.id == sent.id]

@@ -24,7 +24,7 @@ class Growth(Genesis):
         )
         needed = replace(scenario, server_types=(extra[1], *scenario.server_types)).relays
         relays = (*self.site.relays[:needed], Relay(NEW_RELAY, ""))
-        site = _addressed(replace(self.site, relays=relays))
+        site = addressed(replace(self.site, relays=relays))
         self.site = with_relays(site, pairs_of(before(site)))
 
 
@@ -37,7 +37,7 @@ def after(site: Site) -> Site:
     return replace(site, servers=tuple(server for server in site.servers if server.type != "old"))
 
 
-def _addressed(site: Site) -> Site:
+def addressed(site: Site) -> Site:
     """A change is checked as a site file is, so each daemon needs some address."""
     return replace(
         site,

@@ -46,19 +46,19 @@ def draw_contracts(seed: int, on_racks: bool = False) -> SimPlan:
     halls = plan.scenario.site.halls
     hall = rng.randrange(halls) if halls > 1 and rng.random() < 0.2 else None
     load_mw = busy_mw(plan.scenario) / (1 if hall is None else halls)
-    schedules = tuple(_schedule(rng, load_mw) for _ in range(rng.choice((0, 1, 1, 1, 2))))
+    schedules = tuple(draw_schedule(rng, load_mw) for _ in range(rng.choice((0, 1, 1, 1, 2))))
     busiest_s = schedules[0].revisions[0].intervals[0][0] if schedules else FIRST_S
     sales = tuple(
-        _sale(rng, load_mw, busiest_s) for _ in range(rng.randint(0 if schedules else 2, 3))
+        draw_sale(rng, load_mw, busiest_s) for _ in range(rng.randint(0 if schedules else 2, 3))
     )
     contracts = Contracts(sales, schedules, hall)
     if on_racks:
         layout = replace(plan.scenario.site, rack_size=rng.choice((2, 4, 8, 20)))
         plan = replace(plan, scenario=replace(plan.scenario, site=layout))
-        trials = (_trial(rng, plan.scenario) for _ in range(rng.randint(2, 4)))
-        others = (_sale(rng, load_mw, FIRST_S) for _ in range(rng.choice((0, 0, 1, 2))))
+        trials = (draw_trial(rng, plan.scenario, FIRST_S + 15) for _ in range(rng.randint(2, 4)))
+        others = (draw_sale(rng, load_mw, FIRST_S) for _ in range(rng.choice((0, 0, 1, 2))))
         contracts = Contracts((*trials, *others), (), hall)
-    moments = tuple(_moments(contracts))
+    moments = tuple(moments_of(contracts))
     # The stand-ins let faults be timed, and the run's length be found, as for a scenario's events.
     scenario = replace(plan.scenario, events=moments)
     scenario = replace(scenario, faults=tuple(_faults(rng, scenario, wild)))
@@ -70,7 +70,7 @@ def draw_contracts(seed: int, on_racks: bool = False) -> SimPlan:
     )
 
 
-def _sale(rng: Random, load_mw: float, busiest_s: float) -> SaleTerms:
+def draw_sale(rng: Random, load_mw: float, busiest_s: float) -> SaleTerms:
     at_s, hold_s = max(busiest_s + rng.uniform(-15, 20), FIRST_S), rng.uniform(10, 35)
     sale = SaleTerms(at_s, rng.choice((1, 2, 10, 10, 20)), hold_s, programme=rng.choice(PROGRAMMES))
     if rng.random() < 0.2:
@@ -83,22 +83,22 @@ def _sale(rng: Random, load_mw: float, busiest_s: float) -> SaleTerms:
     return replace(sale, mandatory=True, limit_mw=load_mw - drop_mw)
 
 
-def _trial(rng: Random, scenario: Scenario) -> SaleTerms:
+def draw_trial(rng: Random, scenario: Scenario, busiest_s: float) -> SaleTerms:
     site = site_of(scenario)
     chosen = rng.choice(site.servers)
     servers = sum(server.rack == chosen.rack for server in site.servers)
-    sale = _sale(rng, servers * site.type_named[chosen.type].min_cap_w / 1e6, FIRST_S + 15)
+    sale = draw_sale(rng, servers * site.type_named[chosen.type].min_cap_w / 1e6, busiest_s)
     return replace(sale, programme=None, rack=(chosen.hall, chosen.rack))
 
 
-def _schedule(rng: Random, load_mw: float) -> ScheduleTerms:
+def draw_schedule(rng: Random, load_mw: float, from_s: float = FIRST_S) -> ScheduleTerms:
     """Each revision is the whole schedule again, with some amounts changed or left out."""
 
     def amount_mw() -> float:
         drop_mw = load_mw * rng.choice((0.05, 0.15, 0.3, 0.99))
         return drop_mw if of_drops else load_mw - drop_mw
 
-    of_drops, at_s = rng.random() < 0.5, FIRST_S + rng.uniform(0, 3)
+    of_drops, at_s = rng.random() < 0.5, from_s + rng.uniform(0, 3)
     until_s, intervals = at_s + rng.choice((5, 30, 30, PARKING_NOTICE_S)), []
     for _ in range(rng.randint(3, 7)):
         since_s = until_s + rng.choice((0, 0, 0, rng.uniform(1, 10)))
@@ -118,7 +118,7 @@ def _schedule(rng: Random, load_mw: float) -> ScheduleTerms:
     )
 
 
-def _moments(contracts: Contracts) -> Iterator[ScenarioEvent]:
+def moments_of(contracts: Contracts) -> Iterator[ScenarioEvent]:
     spans = [(sale.at_s, sale.deadline_s, sale.hold_s) for sale in contracts.sales]
     for schedule in contracts.schedules:
         spans += [(x - 10, 10, until_s - x) for x, until_s, _ in schedule.revisions[0].intervals]

@@ -53,6 +53,10 @@ def ailments(cluster: SimCluster, clients: Clients, jobs: list[JobView]) -> Iter
         yield f"{short} checkpoints have fewer than two copies"
 
 
+def _ran_out_of_time(job: JobView) -> bool:
+    return job.state == "failed" and bool(job.spec.time_limit_s) and "time limit" in job.why
+
+
 def _job_ailments(cluster: SimCluster, jobs: list[JobView]) -> Iterator[str]:
     site = cluster.site
     ranks = {server.name: server.agent.hardware.scan() for server in cluster.servers}
@@ -67,7 +71,7 @@ def _job_ailments(cluster: SimCluster, jobs: list[JobView]) -> Iterator[str]:
             kind = site.workload_named[job.spec.workload].server_type
             if max(free[kind, hall] for hall in site.halls) >= job.spec.servers:
                 yield f"{job.id} is {job.state} though it would fit: {job.why}"
-        elif job.state not in ("running", "done", "cancelled"):
+        elif job.state not in ("running", "done", "cancelled") and not _ran_out_of_time(job):
             yield f"{job.id} is {job.state}: {job.why}"
         elif job.state == "running":
             own = [ranks.pop(name, None) for name in job.servers]

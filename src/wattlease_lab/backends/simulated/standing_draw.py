@@ -46,7 +46,7 @@ def draw_standing_limits(seed: int) -> SimPlan:
     scenario = replace(
         plan.scenario,
         events=tuple(events_near(rng, plan.scenario, fall.at_s)),
-        standing_limits=(_standing(rng, load_mw, busy_mw(plan.scenario), fall),),
+        standing_limits=(draw_standing(rng, load_mw, busy_mw(plan.scenario), fall),),
         faults=tuple(
             x for x in faults_near(rng, plan.scenario, fall, wild) if x.target != "sensor"
         ),
@@ -95,19 +95,19 @@ def _reserve_under(rng: Random, standing: ScenarioStandingLimit) -> ScenarioRese
     )
 
 
-def _standing(
-    rng: Random, load_mw: float, servers_mw: float, fall: ScenarioEvent
+def draw_standing(
+    rng: Random, load_mw: float, servers_mw: float, fall: ScenarioEvent, at_s: float = BOOKED_S
 ) -> ScenarioStandingLimit:
     """Its limits wander, fall to the floor and stay there for a while, and then wander again."""
     floor_mw = min(load_mw * rng.choice(FLOOR_SHARES), servers_mw * HIGHEST_FLOOR)
     band_mw = floor_mw, load_mw * HIGHEST_SHARE
-    from_s = BOOKED_S + rng.uniform(1, 5)
+    from_s = at_s + rng.uniform(1, 5)
     back_s = fall.at_s + fall.deadline_s + fall.hold_s
     until_s = back_s + rng.uniform(0, 30)
     before = _wandering(rng, band_mw, from_s, fall.at_s - 1) if rng.random() < 0.8 else ()
     limits = *before, (fall.at_s, band_mw[0]), *_wandering(rng, band_mw, back_s, until_s - 1)
     return ScenarioStandingLimit(
-        fall.id, BOOKED_S, from_s, until_s, band_mw[0], fall.deadline_s, limits
+        fall.id, at_s, from_s, until_s, band_mw[0], fall.deadline_s, limits
     )
 
 
