@@ -12,6 +12,9 @@ ALLOWED_FACTOR = 1.03
 """Power may be this many times an event's target."""
 SILENT_SHARE = 0.05
 """The fault budget: this share of all servers may be cut off."""
+LEAD_S = 14.1
+"""The leader begins to shed at most this long before a deadline."""
+LEAST_RETURN_S = 60.0
 
 
 SHARE_PREFIX = "fleet:"
@@ -39,6 +42,17 @@ def longest_grace_s(site: Site) -> float:
     kinds = (site.type_named[server.type] for server in site.servers)
     fall_mw = sum(kind.peak_w - safe_cap_w(kind) for kind in kinds) / 1e6
     return 60.0 * ceil(fall_mw / (0.7 * site.ramp_mw_per_min))
+
+
+def shortest_lease_s(site: Site) -> float:
+    return site.timing.lease_s - site.timing.renew_s
+
+
+def return_s(site: Site) -> float:
+    """From a release until every job can be back at full power, with a whole baseline of that."""
+    kinds = (site.type_named[server.type] for server in site.servers)
+    all_mw = sum(kind.peak_w - kind.idle_w for kind in kinds) / 1e6
+    return max(all_mw / site.ramp_mw_per_s + 10, LEAST_RETURN_S)
 
 
 def failover_s(timing: Timing) -> float:

@@ -9,9 +9,10 @@ from msgspec import Struct
 from wattlease_lab.checks.findings import RESULT_OF, CheckTerms, Finding
 from wattlease_lab.checks.limit_feeds import LimitFeed, feeds
 from wattlease_lab.checks.means import means_before
+from wattlease_lab.checks.misses import Owing, wait
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.promised import ALLOWED_FACTOR
-from wattlease_lab.record import DrillRecord, Floats, LimitAnswer, LimitSent
+from wattlease_lab.record import DrillRecord, Floats, LimitAnswer, LimitSent, MeterTrace
 
 MEAN_S = 30.0
 """In no span this long may the mean power be over the mean owed."""
@@ -49,7 +50,7 @@ def _measure(record: DrillRecord, feed: LimitFeed) -> StandingLimitFigures:
     )
     waits_s = [wait_s for _, _, wait_s in waits(record, feed) if wait_s < inf]
     figures.slowest_limit_s = max(waits_s, default=None)
-    owing = record.meter.between(feed.due_s, np.nextafter(sent.until_s, 0))
+    owing = _period(record, feed)
     if answer.result != "accepted" or not len(owing):
         return figures
     t_s, power_mw = owing.t_s, owing.power_w() / 1e6
@@ -97,16 +98,22 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     for feed in found.values():
         yield from _check_booking(feed, terms.limits_due.get(feed.sent.id, 0))
         yield from _check_answers(record, feed)
-        yield from _check_power(_measure(record, feed))
+        yield from _check_power(record, feed)
 
 
 def _check_booking(feed: LimitFeed, limits_due: int) -> Iterator[Finding]:
     sent, answer = feed.sent, feed.answer
     if sent.t_s < sent.from_s < answer.t_s:
         late = f"{answer.t_s - sent.from_s:.2f} s after its period began"
-        yield Finding("standing limit", f"{sent.id}: {answer.result} {late}")
+        yield Finding(
+            "standing limit",
+            f"{sent.id}: {answer.result} {late}",
+            wait("answer", sent.t_s, answer.t_s),
+        )
     if answer.result == "refused" and (answer.floor_mw or 0.0) <= sent.floor_mw:
-        yield Finding("refusal", f"{sent.id}: refused with no higher floor that it could have")
+        miss = wait("floor", sent.t_s, answer.t_s) if answer.floor_mw is None else None
+        message = f"{sent.id}: refused with no higher floor that it could have"
+        yield Finding("refusal", message, miss)
     if answer.result == "accepted" and len(feed.limits) < limits_due:
         sent_of = f"only {len(feed.limits)} of {limits_due} limits were sent"
         yield Finding("incomplete", f"{sent.id}: {sent_of}")
@@ -120,14 +127,23 @@ def _check_answers(record: DrillRecord, feed: LimitFeed) -> Iterator[Finding]:
             yield Finding("standing limit", f"{name}: {refused}")
     for limit, latest_s, wait_s in waits(record, feed):
         if min(latest_s, wait_s) > deadline_s:
-            which = f"the limit sent at {limit.t_s:.2f} s"
-            yield Finding("standing limit", f"{name}: {which} was not accepted in {deadline_s:g} s")
+            late = f"the limit sent at {limit.t_s:.2f} s was not accepted in {deadline_s:g} s"
+            waited = wait("answer", limit.t_s, limit.t_s + deadline_s)
+            yield Finding("standing limit", f"{name}: {late}", waited)
 
 
-def _check_power(figures: StandingLimitFigures) -> Iterator[Finding]:
+def _period(record: DrillRecord, feed: LimitFeed) -> MeterTrace:
+    return record.meter.between(feed.due_s, np.nextafter(feed.sent.until_s, 0))
+
+
+def _check_power(record: DrillRecord, feed: LimitFeed) -> Iterator[Finding]:
+    figures, period = _measure(record, feed), _period(record, feed)
+    _, owed_mw = feed.recent_mw(period.t_s)
+    owing = Owing.of("limit", feed.sent.t_s, period.t_s, period.power_w() / 1e6, owed_mw)
     if figures.peak is not None and figures.peak > ALLOWED_FACTOR:
         peak = f"{figures.peak:.1%} of what was owed at {figures.peak_at_s:.2f} s"
-        yield Finding("standing limit", f"{figures.id}: power was {peak}")
+        yield Finding("standing limit", f"{figures.id}: power was {peak}", owing.peak_miss())
     if figures.worst_mean_mw is not None and figures.worst_mean_mw > _ROUNDING_MW:
         over = f"{figures.worst_mean_mw:.4g} MW over the mean owed"
-        yield Finding("standing limit", f"{figures.id}: the mean of some {MEAN_S:g} s was {over}")
+        message = f"{figures.id}: the mean of some {MEAN_S:g} s was {over}"
+        yield Finding("standing limit", message, owing.mean_miss())

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from math import inf, isclose
 
 from wattlease_lab.checks.findings import CheckTerms, Finding
+from wattlease_lab.checks.misses import Owing, wait
 from wattlease_lab.checks.windows import Exchange, exchanges
 from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, MeterTrace
@@ -58,12 +59,15 @@ def _check_stated_target(event: Exchange) -> Iterator[Finding]:
 
 def check_answer_time(event: Exchange) -> Iterator[Finding]:
     if (late_s := event.answer.t_s - event.due_s) > 0:
-        yield Finding("deadline", f"{event.sent.id}: accepted {late_s:.2f} s after its deadline")
+        message = f"{event.sent.id}: accepted {late_s:.2f} s after its deadline"
+        yield Finding("deadline", message, wait("answer", event.sent.t_s, event.answer.t_s))
 
 
 def _check_window(meter: MeterTrace, event: Exchange) -> Iterator[Finding]:
     name, taken_s = event.sent.id, time_to_target_s(meter, event)
-    target = f"{event.owed_mw:.6g} MW"
+    target, held = f"{event.owed_mw:.6g} MW", window(meter, event)
+    power_mw = held.power_w(event.sent.part) / 1e6
+    owing = Owing.of("event", event.sent.t_s, held.t_s, power_mw, event.owed_mw)
     if taken_s is None or taken_s > event.sent.deadline_s:
         when = "never" if taken_s is None else f"only after {taken_s:.2f} s"
         yield Finding(
@@ -71,10 +75,12 @@ def _check_window(meter: MeterTrace, event: Exchange) -> Iterator[Finding]:
             f"{name}: power stayed at its target {when}, with a deadline of "
             f"{event.sent.deadline_s:g} s (peak {peak_mw(meter, event):.6g} MW in the window, "
             f"target {target})",
+            owing.peak_miss(),
         )
     if mean_mw(meter, event) > event.owed_mw:
         yield Finding(
             "delivery",
             f"{name}: delivery fell short: mean power in the window was "
             f"{mean_mw(meter, event):.6g} MW, and the target {target}",
+            owing.mean_miss(),
         )

@@ -31,7 +31,7 @@ class Exchange:
         """What was asked for, whatever target the answer states."""
         if self.sent.limit_mw is not None:
             return self.sent.limit_mw
-        return self.answer.baseline_mw - (self.sent.drop_mw or 0.0)
+        return self.answer.baseline_mw - self.answer.stacked_mw - (self.sent.drop_mw or 0.0)
 
     @property
     def owed_mw(self) -> float:

@@ -41,7 +41,9 @@ class ReserveNegotiation:
         reserve, history = self._reserve, self._history
         from_s, until_s = reserve.from_s, reserve.until_s
         terms = reserve.deadline_s, reserve.hold_s, reserve.trigger_hz, reserve.full_hz
-        history.write(ReserveSent(history.now_s(), name, mw, from_s, until_s, *terms))
+        history.write(
+            ReserveSent(history.now_s(), name, mw, from_s, until_s, *terms, reserve.recovered_s)
+        )
         start, end = history.calendar(from_s), history.calendar(until_s)
         request = ReserveRequest(name, mw, start, end, *terms, reserve.recovered_s)
         self.unanswered = True

@@ -14,6 +14,7 @@ from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks.baseline import BASELINE_S, tolerance
 from wattlease_lab.checks.findings import Finding
+from wattlease_lab.checks.firings import firings
 from wattlease_lab.record import DrillRecord, EventSent, FaultLine, LimitSent, MeterTrace
 
 FEW_METERS_ERROR = 0.025
@@ -40,25 +41,26 @@ def check(
     metered_wrongly = plan.site_meter is not None and plan.site_meter.fault is not None
     for sent in record.lines(EventSent):
         event = logged.get(sent.id)
-        if event is None or not event.baseline_periods or sent.t_s > _trusted_until_s(plan, record):
+        if event is None or not event.baseline_periods:
             continue
         spans = _spans(sent, event)
         earlier = [
             x for x in commitments if x.sent.id != sent.id and x.sent.t_s < sent.t_s + UNSEEN_S
         ]
-        problems = [_held_meanwhile(sent, spans, earlier), _stale(sent, spans, record, earlier)]
+        problems = [_held_meanwhile(sent, spans, earlier)]
+        if sent.t_s < _first_other_s(plan, record):
+            problems.append(_stale(sent, spans, record, earlier))
         problems.append(_too_wide(plan, record, sent, event))
         if not (metered_wrongly and sent.hall is None):
             problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
 
 
-def _trusted_until_s(plan: SimPlan, record: DrillRecord) -> float:
-    """Past the fault budget a baseline may be a guess."""
-    if plan.standard != "wild":
-        return inf
-    faults_s = (fault.t_s for fault in record.lines(FaultLine))
-    return min(inf, inf, *faults_s, *(fault.at_s for fault in plan.sim_faults)) - UNSEEN_S
+def _first_other_s(plan: SimPlan, record: DrillRecord) -> float:
+    """When a firing, a sale or a schedule may first have held the site down."""
+    times_s = [each.at_s for each in firings(record)] + [x.at_s for x in plan.contracts.sales]
+    times_s += (each.revisions[0].at_s for each in plan.contracts.schedules)
+    return min(times_s, default=inf)
 
 
 def _spans(sent: EventSent, event: EventRecord) -> list[Span]:

@@ -65,6 +65,8 @@ class ContractBuyers:
             BoughtSchedule(f"{PREFIX}s{n}", x) for n, x in enumerate(contracts.schedules)
         ]
         self.errors: list[str] = []
+        self.acceptances_s: list[tuple[float, float]] = []
+        """When each accepted request was sent, and when it was answered."""
 
     def start(self) -> None:
         for number, terms in enumerate(self.contracts.sales):
@@ -94,6 +96,8 @@ class ContractBuyers:
             return
         floor_mw = offer.baseline_mw - firm_mw if firm_mw else inf
         self.sales.append(sale := Sale(terms, view_of(outcome, EventView), floor_mw))
+        if sale.answer.result == "accepted":
+            self.acceptances_s.append((terms.at_s, self.time.now_s()))
         if terms.cancel_s is not None:
             await self.time.until(terms.cancel_s)
             sale.cancelled_s = self.time.now_s()
@@ -136,6 +140,7 @@ class ContractBuyers:
             return None
         schedule.next_revision += 1
         if (view := view_of(outcome, ScheduleView)).result == "accepted":
+            self.acceptances_s.append((sent_s, self.time.now_s()))
             schedule.accepted.append(ScheduleExchange(sent_s, self.time.now_s(), view))
         return view
 

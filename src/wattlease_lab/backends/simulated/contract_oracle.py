@@ -19,9 +19,11 @@ from wattlease_lab.backends.simulated.contract_buyers import (
     ScheduleExchange,
 )
 from wattlease_lab.backends.simulated.rack_meter import RackMeter
+from wattlease_lab.backends.simulated.sold_drops import SoldDrop
 from wattlease_lab.backends.simulated.windows import VISIBLE_S, longest_s
 from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.findings import Finding
+from wattlease_lab.checks.misses import Owing
 from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import DrillRecord, Floats, MeterTrace, StatusRead
 
@@ -41,6 +43,7 @@ class _Promise(NamedTuple):
     drop_mw: float | None = None
     programme: str | None = None
     rack: Rack | None = None
+    asked_s: float = 0.0
 
 
 def without_contracts(record: DrillRecord) -> DrillRecord:
@@ -86,6 +89,17 @@ class ContractOracle:
         yield from _check_sums(promises)
         yield from (Finding("incomplete", error) for error in buyers.errors if within_budget)
 
+    def drops(self) -> Iterator[SoldDrop]:
+        buyers = self._buyers
+        promises = [_promise_of(x) for x in buyers.sales if x.answer.result == "accepted"]
+        promises += (each for schedule in buyers.schedules for each in self._promises_of(schedule))
+        for each in promises:
+            if each.drop_mw:
+                times_s = each.asked_s, each.from_s, each.to_s
+                yield SoldDrop(
+                    each.name, each.programme, buyers.contracts.hall, *times_s, each.drop_mw
+                )
+
     def _check_sale(self, sale: Sale, promise: _Promise) -> Iterator[Finding]:
         answer, terms = sale.answer, sale.terms
         from_mw = answer.baseline_mw - answer.fallen_mw - answer.stacked_mw
@@ -97,7 +111,7 @@ class ContractOracle:
         if answer.ordered_mw is not None and "no lower than" not in (answer.reason or ""):
             from_s, level_mw = sale.due_s + PAUSING_S, max(asked.level_mw, sale.floor_mw)
             all_given = _Promise(f"{answer.id}, beyond its firm part", from_s, sale.end_s, level_mw)
-            yield from self._check_power(all_given._replace(rack=terms.rack))
+            yield from self._check_power(all_given._replace(rack=terms.rack, asked_s=terms.at_s))
         if view := sale.last_view:
             judged = asked if view.verdict == "kept" else promise
             yield from self._check_verdict(
@@ -134,7 +148,14 @@ class ContractOracle:
                 level_mw = min(level_mw, self._booked_mw(view.booked, to_s - SAME_S))
                 name = f"{view.id}, revision {view.revision}, interval {number}"
                 yield _Promise(
-                    name, from_s, to_s, level_mw, baseline_mw, asked.drop_mw, view.programme
+                    name,
+                    from_s,
+                    to_s,
+                    level_mw,
+                    baseline_mw,
+                    asked.drop_mw,
+                    view.programme,
+                    asked_s=revision.sent_s,
                 )
 
     def _booked_mw(self, booked: list[BookedInterval], at_s: float) -> float:
@@ -180,11 +201,17 @@ class ContractOracle:
 
     def _check_power(self, promise: _Promise) -> Iterator[Finding]:
         t_s, share = self._shares(promise)
+        level_mw = promise.level_mw
+        owing = Owing.of("event", promise.asked_s, t_s, share * min(level_mw, 1e9), level_mw)
         if share.max(initial=0) > ALLOWED_FACTOR:
             over = f"{share.max() - 1:.1%} over at {t_s[share.argmax()]:.2f} s"
-            yield Finding("deadline", f"{promise.name}: power was {over}")
+            yield Finding("deadline", f"{promise.name}: power was {over}", owing.peak_miss())
         elif promise.to_s - promise.from_s >= VISIBLE_S and share.sum() > len(share):
-            yield Finding("delivery", f"{promise.name}: the mean was {share.mean() - 1:.2%} over")
+            yield Finding(
+                "delivery",
+                f"{promise.name}: the mean was {share.mean() - 1:.2%} over",
+                owing.mean_miss(),
+            )
 
     def _check_verdict(self, promise: _Promise, verdict: Verdict) -> Iterator[Finding]:
         """A verdict rests on meters, so it is wrong only where the truth is beyond their error."""
@@ -204,10 +231,19 @@ def _promise_of(sale: Sale) -> _Promise:
     answer, terms = sale.answer, sale.terms
     level_mw = (answer.target_mw or 0.0) - answer.fallen_mw
     if terms.rack:
-        return _Promise(answer.id, sale.due_s, sale.end_s, level_mw, rack=terms.rack)
+        return _Promise(
+            answer.id, sale.due_s, sale.end_s, level_mw, rack=terms.rack, asked_s=terms.at_s
+        )
     sold_mw = terms.drop_mw if answer.ordered_mw is None else None
     return _Promise(
-        answer.id, sale.due_s, sale.end_s, level_mw, answer.baseline_mw, sold_mw, terms.programme
+        answer.id,
+        sale.due_s,
+        sale.end_s,
+        level_mw,
+        answer.baseline_mw,
+        sold_mw,
+        terms.programme,
+        asked_s=terms.at_s,
     )
 
 

@@ -17,8 +17,8 @@ from wattlease_lab.backends.simulated.variations import DAY_S, TOO_MUCH, end_s, 
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import JobGroup, ScenarioEvent
 
-LEFT_OUT = "flood", "site_meter", "resubmission"
-"""A flood's check forbids the new term of a site change. The others crowd out every commitment."""
+LEFT_OUT = "flood", "site_meter", "resubmission", "slow_swing"
+"""A flood's check forbids the new term of a site change. The others crowd out most commitments."""
 BACK_S = 75.0
 """After this long, a small site is back from a firing and has a whole baseline again."""
 
@@ -64,13 +64,25 @@ def _selling(plan: SimPlan, sales: Iterator[SaleTerms]) -> SimPlan:
     return replace(plan, contracts=contracts)
 
 
+def _modest_events(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
+    """An event that is urgent, or takes its whole offer, leaves no room for a reserve."""
+
+    def modest(event: ScenarioEvent) -> ScenarioEvent:
+        drop_mw = scope_mw(plan, event.hall) * rng.choice((0.05, 0.1, 0.2))
+        deadline_s = event.deadline_s if event.deadline_s >= 5 else 10
+        return replace(event, drop_mw=drop_mw, limit_mw=None, deadline_s=deadline_s)
+
+    events = tuple(map(modest, plan.scenario.events))
+    return replace(plan, scenario=replace(plan.scenario, events=events))
+
+
 def _reserves(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
     """One or two. Some are fired once more when the site is back, and some are cancelled."""
     load_mw, fires_s = busy_mw(plan.scenario), busy_s + rng.uniform(-3, 12)
     drawn, grid, firing = reserve_draw.draw_firings(rng, plan.scenario, fires_s)
     reserves = []
     for each in drawn:
-        at_s, mw = _asked_s(rng, fires_s - 6), load_mw * rng.choice((0.08, 0.15, TOO_MUCH))
+        at_s, mw = _asked_s(rng, fires_s - 6), load_mw * rng.choice((0.06, 0.1, 0.15, TOO_MUCH))
         reserves.append(replace(each, at_s=at_s, from_s=max(each.from_s, at_s + 5), mw=mw))
     if reserves[0].trigger_hz and rng.random() < 0.3:
         again_s = grid.frequency[-1][0] + firing.deadline_s + firing.hold_s + BACK_S
@@ -167,7 +179,8 @@ def _maintenance(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
 
 
 FEATURES: dict[Callable[[Random, SimPlan, float], SimPlan], float] = {
-    _time_limits: 0.4,
+    _modest_events: 0.6,
+    _time_limits: 0.35,
     _reserves: 0.65,
     _standing_limit: 0.4,
     _one_hall: 0.2,

@@ -14,7 +14,7 @@ DOWN_S: dict[FaultKind, float] = {"kill": 0.3, "pause": 1.2}
 
 
 def with_new_terms(plan: SimPlan) -> SimPlan:
-    """So many failovers are past the fault budget: a late target is a miss, and no violation."""
+    """So many failovers are past the fault budget: they excuse a target that is reached late."""
     return replace(plan, new_terms=True, standard="wild")
 
 

@@ -6,7 +6,10 @@ from typing import NamedTuple
 from wattlease.model.site import Site
 from wattlease_lab import promised
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
+from wattlease_lab.checks.firings import booked
+from wattlease_lab.checks.limit_feeds import feeds
+from wattlease_lab.checks.misses import wait
+from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
 
 BASELINE_SLACK = 0.003
 """The share by which the manual says that a baseline may fall under an offer."""
@@ -47,7 +50,16 @@ def check(
                 f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
                 f"{quote.asked_s:.2f} s and refused at {answer.t_s:.2f} s, with "
                 f"{answer.feasible_mw} MW on offer ({answer.reason})",
+                wait("offer", quote.asked_s, answer.t_s),
             )
+
+
+def bookings_s(record: DrillRecord) -> Iterator[tuple[float, float]]:
+    """When each accepted reserve or standing limit was sent, and when it was answered."""
+    for reserve, answer in booked(record):
+        yield from [(reserve.t_s, answer.t_s)] * (answer.result == "accepted")
+    for feed in feeds(record):
+        yield from [(feed.sent.t_s, feed.answer.t_s)] * (feed.answer.result == "accepted")
 
 
 def _baseline_fell(refused: RefusedOffer) -> bool:

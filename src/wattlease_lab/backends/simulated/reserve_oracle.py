@@ -73,7 +73,8 @@ class ReserveOracle:
         for firing in firings.firings(record) if within_budget else ():
             logged = state.reserves[firing.sent.id].firings
             times_s = [self._time_s(state.events[each.event].start.timestamp()) for each in logged]
-            during_s = [at_s for at_s in times_s if at_s < firing.end_s]
+            since_s = firing.at_s - SAME_S if firing.number > 1 else -np.inf
+            during_s = [at_s for at_s in times_s if since_s < at_s < firing.end_s]
             if len(during_s) != 1 or abs(during_s[0] - firing.at_s) > SAME_S:
                 told = f"fired at {firing.at_s:.2f} s, and the log has {times_s}"
                 yield Finding("reads", f"{firing.sent.id} {told}")

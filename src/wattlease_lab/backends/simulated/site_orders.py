@@ -14,7 +14,7 @@ from wattlease_lab.backends.simulated.plan import Order, OrderKind
 from wattlease_lab.driver.backend import Work
 from wattlease_lab.record import PeriodCancelSent, ReserveAnswer, StandingLimitAnswer
 
-MAINTENANCE_S = (3.0, 15.0)
+MAINTENANCE_S = (4.0, 18.0)
 
 
 class SiteOrders:
@@ -58,9 +58,9 @@ class SiteOrders:
     async def _maintain(self) -> None:
         """Half are ended early, and the others run out."""
         for_s, ended = self._rng.uniform(*MAINTENANCE_S), self._rng.random() < 0.5
-        await self._ask(api.StartMaintenance(self._cluster.world.calendar(for_s * (1 + ended))))
+        await self._ask(api.StartMaintenance(self._cluster.world.calendar(for_s)))
         if ended:
-            await self._time.sleep(for_s)
+            await self._time.sleep(for_s / 2)
             await self._ask(api.EndMaintenance())
 
     async def _cancel_reserve(self) -> None:

@@ -2,9 +2,9 @@
 
 The manual names each kind. A sweep counts them as misses, and no drill is allowed any.
 
-- An event is over-delivered, since its target comes first, and is steep at the level where it is
-  held. Cover comes in whole servers, and on a site of a few dozen the limit may be three of those.
-  Only `COVER_JOBS` are excused, or a leader that shed far too much would excuse itself.
+- An event is over-delivered, since its target comes first and its cover comes in whole jobs. Only
+  one job is excused for each kind of cover that the site needs, or a leader that shed far too much
+  would excuse itself. A gentle event's own drop is never excused.
 - Past the fault budget, a fault begins while a request waits for its answer, and gets it refused.
   One that began before the request excuses nothing, since the leader calls the roll first.
 """
@@ -18,11 +18,9 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks import minute_ramp
 from wattlease_lab.checks.findings import AskedFall, CheckTerms, Finding
 from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
+from wattlease_lab.promised import SILENT_SHARE
 from wattlease_lab.record import DrillRecord, FaultLine, MeterTrace
 from wattlease_lab.scenario.schema import Scenario
-
-COVER_JOBS = 3
-"""Of the site's largest: one each for failed caps, silent servers and slices."""
 
 
 def set_apart(
@@ -33,7 +31,7 @@ def set_apart(
     if ramp is None or all(each.rule != "minute ramp" for each in findings):
         return findings
     given, events = {}, exchanges(record.history)
-    wild, cover_mw = plan.standard == "wild", COVER_JOBS * _largest_job_mw(plan.scenario)
+    wild, cover_mw = plan.standard == "wild", _cover_mw(plan.scenario)
     for event in events:
         asked = ramp.amended.get(event.sent.id, [])
         if wild and _was_overtaken(event, record):
@@ -43,7 +41,14 @@ def set_apart(
             for x in asked
             if minute_ramp.is_steep(_as_held(x, event, record.meter, cover_mw), ramp.mw_per_min)
         ]
-        given[event.sent.id] = list(_as_given(steep, event, record.meter, cover_mw))
+        given[event.sent.id] = [
+            fall
+            if minute_ramp.is_steep(own, ramp.mw_per_min)
+            else replace(fall, drop_mw=max(fall.drop_mw - own.drop_mw, 0.0))
+            for own, fall in zip(
+                steep, _as_given(steep, event, record.meter, cover_mw), strict=True
+            )
+        ]
     if any(minute_ramp.check(record, replace(terms, minute_ramp=replace(ramp, amended=given)))):
         return findings
     return [Finding("steep request", x.message) if x.rule == "minute ramp" else x for x in findings]
@@ -55,10 +60,19 @@ def _was_overtaken(event: Exchange, record: DrillRecord) -> bool:
     return struck and not event.accepted and not event.answer.feasible_mw
 
 
-def _largest_job_mw(scenario: Scenario) -> float:
-    above_idle_w = {kind.name: kind.peak_w - kind.idle_w for kind in scenario.server_types}
-    each_w = {workload.name: above_idle_w[workload.server_type] for workload in scenario.workloads}
-    return max((job.nodes * each_w[job.workload] for job in scenario.jobs), default=0.0) / 1e6
+def _cover_mw(scenario: Scenario) -> float:
+    """The largest job's true draw above idle: once, or once for each kind of cover."""
+    idle_w, physics = {kind.name: kind.idle_w for kind in scenario.server_types}, scenario.physics
+    each_w = {
+        x.name: (x.true_busy_w or x.busy_w) - idle_w[x.server_type] for x in scenario.workloads
+    }
+    largest_w = max((job.nodes * each_w[job.workload] for job in scenario.jobs), default=0.0)
+    needs = (
+        physics.cap_fail_rate + physics.cap_stuck_share > 0,
+        scenario.servers * SILENT_SHARE >= 1,
+        any(job.stops_by == "default" for job in scenario.jobs),
+    )
+    return max(sum(needs), 1) * largest_w / 1e6
 
 
 def _before_mw(fall: AskedFall, event: Exchange, meter: MeterTrace) -> float:

@@ -22,8 +22,6 @@ class Totals(Struct):
     simulated_s: float = 0.0
     accepted: int = 0
     refused: int = 0
-    missed: int = 0
-    """Accepted events that missed their deadline, past the fault budget."""
     checkpoints: int = 0
     moved_or_parked: int = 0
     failed_seeds: list[int] = []
@@ -31,18 +29,15 @@ class Totals(Struct):
     """Truly kept, inside the fault budget."""
     unknown_windows: int = 0
     """Those of them whose verdict was `unknown`."""
-    first_beats: int = 0
-    """Runs that passed the ramp limit only by the pulses of a gap that had just opened."""
-    steep_requests: int = 0
-    """Runs that passed a minute's limit only by what was shed for those beyond their drops."""
+    excused: dict[str, int] = {}
+    """How many runs had something excused, by the rule and its excuse."""
 
     def add(self, outcome: Outcome) -> None:
         self.runs += 1
         self.within_budget += outcome.standard != "wild"
         self.simulated_s += outcome.simulated_s
-        self.missed += sum(miss.rule == "deadline" for miss in outcome.misses)
-        self.first_beats += any(miss.rule == "first beat" for miss in outcome.misses)
-        self.steep_requests += any(miss.rule == "steep request" for miss in outcome.misses)
+        for kind in sorted({f"{miss.rule}: {miss.excuse}" for miss in outcome.misses}):
+            self.excused[kind] = self.excused.get(kind, 0) + 1
         if outcome.standard == "budget":
             self.kept_windows += len(outcome.verdicts)
             self.unknown_windows += outcome.verdicts.count("unknown")

@@ -22,7 +22,8 @@ from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, 
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
-from wattlease_lab.backends.simulated.judging import check_beliefs
+from wattlease_lab.backends.simulated.judging import COUNTED_APART, check_beliefs
+from wattlease_lab.backends.simulated.overruns import outages_by_target
 from wattlease_lab.backends.simulated.parts import PRODUCTION, Parts
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.restores import Restorer
@@ -38,24 +39,16 @@ from wattlease_lab.backends.simulated.run import (
 )
 from wattlease_lab.backends.simulated.world import SiteWorld, Trace, ViolationError, World
 from wattlease_lab.checks import Judgement, judge, ramp, targets
-from wattlease_lab.checks.findings import CheckTerms, Finding, Rule, offer_id
+from wattlease_lab.checks.findings import CheckTerms, Finding, Miss, offer_id
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.driver import script
 from wattlease_lab.driver.clients import ClientContext
 from wattlease_lab.fleet_record import sum_records
+from wattlease_lab.promised import LEAD_S
 from wattlease_lab.record import DrillRecord, EventSent
 from wattlease_lab.scenario.genesis import Genesis
 
 SITE_READ_EVERY_S = 1.0
-_EXCUSED: dict[str, tuple[Rule, ...]] = {
-    "drill": (),
-    "budget": (
-        "first beat",
-        "baseline",
-    ),
-    "wild": ("first beat", "baseline", "offer"),
-}
-"""Reported as misses. A few servers' meters cannot hold a baseline to 1% while one is silent."""
 
 
 class FleetRun:
@@ -167,13 +160,14 @@ class FleetRun:
         findings = judgement.findings
         if stop:
             findings = [stop, *(each for each in findings if each.rule != "incomplete")]
+        findings = [replace(each, excuse=self._excuse(each)) for each in findings]
         return Outcome(
             self._scenario.seed,
             plan.standard,
             self._scenario.servers,
             tuple(sorted({mishap.kind for mishap in plan.mishaps})),
-            [each for each in findings if not self._excused(each)],
-            [each for each in findings if self._excused(each)],
+            [each for each in findings if not each.excuse],
+            [each for each in findings if each.excuse],
             judgement.figures,
             self.world.now,
             fingerprint_of(self.record),
@@ -237,17 +231,28 @@ class FleetRun:
             return findings
         return [replace(x, rule="first beat") if x.rule == "ramp" else x for x in findings]
 
-    def _excused(self, finding: Finding) -> bool:
+    def _excuse(self, finding: Finding) -> str:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
+        if not self._careful:
+            return ""
         voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
-        if self._careful and finding.rule == "offer" and finding.message.startswith(voided):
-            return True
+        if finding.rule == "offer" and finding.message.startswith(voided):
+            return "another commitment or a fault came between"
         upsets, commitments = self._upsets, self._grid.commitments
-        upset = (x for x in commitments if upsets.lost_a_share(x) or upsets.saw_a_step(x))
-        if self._is_a_miss_of(upset, finding):
-            return True
-        wild = self._plan.standard == "wild"
-        return finding.rule in _EXCUSED[self._plan.standard] or (wild and self._is_late(finding))
+        if self._is_a_miss_of(filter(upsets.lost_a_share, commitments), finding):
+            return "an operator withdrew a share"
+        if self._is_a_miss_of(filter(upsets.saw_a_step, commitments), finding):
+            return "most calendars wrong"
+        miss, wild = finding.miss, self._plan.standard == "wild"
+        if wild and miss and miss.kind in ("offer", "answer") and self._was_troubled(miss):
+            return "a fault in the fleet as it was asked"
+        return COUNTED_APART.get(finding.rule, "")
+
+    def _was_troubled(self, miss: Miss) -> bool:
+        spans_s = [(each.at_s, each.at_s + each.for_s) for each in self._plan.mishaps]
+        spans_s += (x[1:3] for each in outages_by_target(self.record).values() for x in each)
+        until_s = miss.stretches[-1].to_s
+        return any(x <= until_s and miss.asked_s <= to_s + LEAD_S for x, to_s in spans_s)
 
 
 def _caller(clients: ApiClients) -> ClientContext:
