@@ -35,6 +35,11 @@ def self_cap_s(timing: Timing, ratings: Ratings) -> float:
     return timing.lease_s + timing.guard_s + cap_check_s(ratings) + ratings.cap_settle_s
 
 
+def stuck_pause_s(timing: Timing, ratings: Ratings) -> float:
+    """From a lease's end: the guard's wait, and three cap commands that are seen to fail."""
+    return timing.guard_s + 3 * cap_check_s(ratings)
+
+
 def longest_grace_s(site: Site) -> float:
     """The whole minutes in which 70% of `ramp_mw_per_min` takes it from its peak to safe caps."""
     if site.ramp_mw_per_min is None:

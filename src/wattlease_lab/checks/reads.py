@@ -7,7 +7,7 @@ from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, StatusRead
 
 
-def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
+def check(record: DrillRecord, terms: CheckTerms | None = None) -> Iterator[Finding]:
     # A fleet's status need not show the events that went to one site's own controllers.
     local = {sent.id for sent in record.lines(EventSent) if sent.site is not None}
     known_s = {name: t_s for name, t_s in _first_known_s(record).items() if name not in local}

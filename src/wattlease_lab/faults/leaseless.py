@@ -12,7 +12,7 @@ from wattlease_lab.record import Floats, LeaseAudit
 _ROUNDING_W = 0.5
 _NOISE_DEVIATIONS = 4
 _EXAMPLES = 3
-_OVER, _CLEARLY_OVER = 1, 2
+_OVER, CLEARLY_OVER = 1, 2
 
 
 def out_of_reach(site: Site, down: Collection[str]) -> NDArray[np.bool_]:
@@ -67,7 +67,7 @@ class LeaseMonitor:
         unseen = ratings.meter_bias + _NOISE_DEVIATIONS * ratings.meter_noise
         excess = np.zeros(len(draw_w), np.uint64)
         excess[draw_w > self._safe_w + _ROUNDING_W] = _OVER
-        excess[draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W] = _CLEARLY_OVER
+        excess[draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W] = CLEARLY_OVER
         return excess
 
     def audit(
@@ -88,7 +88,7 @@ class LeaseMonitor:
         self._ignored_before = np.where(np.isinf(self._since_s), ignored, self._ignored_before)
         failures = ignored - self._ignored_before
         # After an ignored command only the meter can tell, and it cannot show a small excess.
-        above = excess >= np.where(failures > 0, _CLEARLY_OVER, _OVER)
+        above = excess >= np.where(failures > 0, CLEARLY_OVER, _OVER)
         self._over_since_s = np.where(above, np.minimum(self._over_since_s, now_s), np.inf)
 
         due_s = self._since_s + promised.self_cap_s(self._site.timing, ratings) + self._grace_s

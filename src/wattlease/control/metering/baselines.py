@@ -16,6 +16,7 @@ from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
 from wattlease.model.baselines import EXACT, BaselineDoubt
+from wattlease.model.seconds import UNWATCHED_S
 
 FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""
@@ -55,7 +56,10 @@ class Baselines:
         else:
             mean = (spans := self.history.free[scope]).mean(before_s)
             under_w, over_w = (mean.under_w, mean.over_w) if mean else (0.0, 0.0)
-            guessed = spans.unrecorded_s(before_s) / BASELINE_S
+            # A new leader can answer before its first reading, which would show a gap until then.
+            unread_s = min(before_s, snapshot.calendar_s) - self.history.last_s - UNWATCHED_S
+            unread_s = max(unread_s, 0.0) if self.history.is_free[scope] else 0.0
+            guessed = min((spans.unrecorded_s(before_s) + unread_s) / BASELINE_S, 1.0)
         guessed_w = guessed and guessed * self.power_w(snapshot, scope, before_s)
         over_w += guessed and max(guessed * most_w(snapshot, scope) - guessed_w, 0.0)
         figures_w = under_w + guessed_w, over_w, explained_w(snapshot, scope), guessed_w

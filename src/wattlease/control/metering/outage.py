@@ -158,16 +158,18 @@ def _beat_w(times: Floats, told: Told, snapshot: SiteSnapshot, servers: Mask) ->
 
     A relay hears a server about once in each period of its slices, and so at nearly the same point
     in them for many seconds on end. Nothing is resumed while there is no leader, so those that were
-    paused then still are, and their means are as the new leader finds them.
+    paused then still are, and their means are as the new leader finds them. Nobody knows the mean
+    of a job whose stop is still being measured, so its readings stand.
     """
     paused = servers & snapshot.responsive & ~snapshot.running & snapshot.has_job
     paused &= snapshot.envelope.server_table.readings["stopped_s"] >= 0
-    if not (paused & snapshot.draws.sliced).any():
+    known = paused & ~snapshot.units.parts.servers(snapshot.allocations.stops.unknown)
+    if not (known & snapshot.draws.sliced).any():
         return 0.0
     means_w = snapshot.likely.level_w(snapshot.envelope.standing.cap_w, snapshot.running)
-    mean_w = float(means_w[paused].mean())
+    mean_w = float(means_w[known].mean())
     beat_w: Floats = np.interp(times, told.at, told.paused_servers * mean_w - told.paused_w)
-    return beat_w
+    return beat_w * float(known.sum() / paused.sum())
 
 
 def run_down_w(

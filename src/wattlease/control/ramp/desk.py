@@ -77,7 +77,7 @@ class RampDesk:
         self._refused_w: Floats = np.zeros(0)
         """By course: the first raise that the book had no room for in this round, if any."""
         self._ratings = inventory.ratings
-        self._capped_for_save = np.zeros(inventory.count, bool)
+        self.capped_for_save = np.zeros(inventory.count, bool)
         """Its cap is down only for a save, which is no sign that the site is held back."""
         self.waiting = True
         """Some raise is wanted, and has yet to be ordered."""
@@ -111,7 +111,7 @@ class RampDesk:
                 raises = raises[~waits_for_slices_to_end(raises, snapshot, ripple, wanted.first)]
             queue = line_up(raises, snapshot, ripple, wanted, free_w)
             granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
-        if not self._capped_for_save[granted.servers].all():
+        if not self.capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
         return GrantedRises(granted, shifts, capped, ceiling_w[capped])
 
@@ -205,10 +205,10 @@ class RampDesk:
         self._unanswered = unanswered
 
     def _note_wanted(self, snapshot: SiteSnapshot, raises: Raises, capped: Ints) -> None:
-        self._capped_for_save &= (snapshot.cap_w < snapshot.most_cap_w) & snapshot.run
-        self._capped_for_save[capped] = True
-        self._capped_for_save &= not self._headroom.rooms
-        self.waiting = not self._capped_for_save[raises.servers].all()
+        self.capped_for_save &= (snapshot.cap_w < snapshot.most_cap_w) & snapshot.run
+        self.capped_for_save[capped] = True
+        self.capped_for_save &= not self._headroom.rooms
+        self.waiting = not self.capped_for_save[raises.servers].all()
         self.waiting_w = snapshot.top_w * snapshot.envelope.standing.rising
         self.waiting_w[raises.servers] = raises.level_w
 

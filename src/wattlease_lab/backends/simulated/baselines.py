@@ -15,12 +15,21 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.checks.baseline import BASELINE_S, tolerance
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.checks.firings import firings
-from wattlease_lab.record import DrillRecord, EventSent, FaultLine, LimitSent, MeterTrace
+from wattlease_lab.record import (
+    DrillRecord,
+    EventAnswer,
+    EventSent,
+    FaultLine,
+    LimitSent,
+    MeterTrace,
+)
 
 FEW_METERS_ERROR = 0.025
 """Over the root of their number. Two meters keep most of their bias, and some of their noise."""
 LAG_S = 1.5
 """A reading is this much older than the second that it counts for, at most."""
+STEP_SHARE = 0.1
+"""Of a step in the load, which the guarantee allows as an error."""
 UNSEEN_S = 3.0
 """Readings lag, and a failover leaves a gap, so this much of a baseline may be from other times."""
 EDGE_S = 0.5
@@ -41,7 +50,10 @@ def check(
     metered_wrongly = plan.site_meter is not None and plan.site_meter.fault is not None
     for sent in record.lines(EventSent):
         event = logged.get(sent.id)
-        if event is None or not event.baseline_periods:
+        if event is None:
+            continue
+        if not event.baseline_periods:
+            yield from _check_unnamed(record, sent, event)
             continue
         spans = _spans(sent, event)
         earlier = [
@@ -49,11 +61,19 @@ def check(
         ]
         problems = [_held_meanwhile(sent, spans, earlier)]
         if sent.t_s < _first_other_s(plan, record):
-            problems.append(_stale(sent, spans, record, earlier))
+            problems.append(_stale(sent, spans, record, earlier, event))
         problems.append(_too_wide(plan, record, sent, event))
         if not (metered_wrongly and sent.hall is None):
             problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
+
+
+def _check_unnamed(record: DrillRecord, sent: EventSent, event: EventRecord) -> Iterator[Finding]:
+    """Only a baseline that the grid gave, or from which nothing was sold, may name no seconds."""
+    sold = any(x.id == sent.id and x.result == "accepted" for x in record.lines(EventAnswer))
+    if sold and sent.drop_mw and event.request.baseline_mw is None:
+        stated = f"{event.baseline_w / 1e6:.6g} MW"
+        yield Finding("target", f"{sent.id}: its baseline of {stated} rests on no measured second")
 
 
 def _first_other_s(plan: SimPlan, record: DrillRecord) -> float:
@@ -86,9 +106,20 @@ def _held_meanwhile(sent: EventSent, spans: list[Span], earlier: list[Commitment
 
 
 def _stale(
-    sent: EventSent, spans: list[Span], record: DrillRecord, earlier: list[Commitment]
+    sent: EventSent,
+    spans: list[Span],
+    record: DrillRecord,
+    earlier: list[Commitment],
+    event: EventRecord,
 ) -> str | None:
-    """A request that is shed for and then refused holds its scope too, so only the first counts."""
+    """A request that is shed for and then refused holds its scope too, so only the first counts.
+
+    If the newest seconds were not recorded, its range must hold the truth about them.
+    """
+    least_w, most_w = event.baseline_range_w or (inf, inf)
+    newest_w = record.meter.between(sent.t_s - BASELINE_S, sent.t_s).power_w(sent.hall)
+    if len(newest_w) and least_w <= newest_w.mean() <= most_w:
+        return None
     first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
     fresh_s = sent.t_s - BASELINE_S - UNSEEN_S
     if first and spans[0][0] < fresh_s and not was_limited(record, fresh_s, sent.t_s):
@@ -135,9 +166,11 @@ def off_the_truth(
         return None
     true_w = float(inside.mean())
     error = max(tolerance(servers), min(FEW_METERS_ERROR / sqrt(max(servers, 1)), 0.02))
-    allowed_w = error * true_w + float(np.ptp(around)) * LAG_S / BASELINE_S
+    step_w = float(np.ptp(around)) * STEP_SHARE
+    read_w = np.concatenate([meter.between(a - LAG_S, b - LAG_S).power_w(hall) for a, b in spans])
+    fair_w = true_w - step_w, true_w + step_w, float(read_w.mean()) if len(read_w) else true_w
     least_w, most_w = range_w
-    if not least_w - allowed_w <= true_w <= most_w + allowed_w:
+    if most_w < min(fair_w) - error * true_w or least_w > max(fair_w) + error * true_w:
         stated = f"{least_w / 1e6:.6g} to {most_w / 1e6:.6g} MW"
         return f"is {stated}, and the true one {true_w / 1e6:.6g} MW"
     return None

@@ -27,6 +27,7 @@ class Sale:
     answer: EventView
     floor_mw: float
     """What caps and pauses firmly gave, by an offer of just before."""
+    answered_s: float
     cancelled_s: float = inf
     last_view: EventView | None = None
 
@@ -95,7 +96,9 @@ class ContractBuyers:
             self.errors.append(f"{name} got an error: {outcome.message}")
             return
         floor_mw = offer.baseline_mw - firm_mw if firm_mw else inf
-        self.sales.append(sale := Sale(terms, view_of(outcome, EventView), floor_mw))
+        self.sales.append(
+            sale := Sale(terms, view_of(outcome, EventView), floor_mw, self.time.now_s())
+        )
         if sale.answer.result == "accepted":
             self.acceptances_s.append((terms.at_s, self.time.now_s()))
         if terms.cancel_s is not None:

@@ -18,14 +18,25 @@ from wattlease_lab.backends.simulated.contract_buyers import (
     Sale,
     ScheduleExchange,
 )
+from wattlease_lab.backends.simulated.footprint_oracle import Claim
 from wattlease_lab.backends.simulated.rack_meter import RackMeter
 from wattlease_lab.backends.simulated.sold_drops import SoldDrop
 from wattlease_lab.backends.simulated.windows import VISIBLE_S, longest_s
+from wattlease_lab.checks import reads
 from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.checks.misses import Owing
-from wattlease_lab.promised import ALLOWED_FACTOR
-from wattlease_lab.record import DrillRecord, Floats, MeterTrace, StatusRead
+from wattlease_lab.promised import ALLOWED_FACTOR, LEAD_S
+from wattlease_lab.record import (
+    DrillRecord,
+    EventAnswer,
+    EventSent,
+    Floats,
+    Line,
+    MeterTrace,
+    StatusRead,
+    merge,
+)
 
 TAKES_EFFECT_S = 24.0, 25.0
 """By the manual, a revision takes effect between these times after it arrives."""
@@ -72,13 +83,13 @@ class ContractOracle:
         self._buyers, self._meter, self._error = buyers, meter, meter_error
         self._time_of = buyers.time.time_of
 
-    def check(self, within_budget: bool) -> Iterator[Finding]:
+    def check(self, within_budget: bool, claims: list[Claim]) -> Iterator[Finding]:
         buyers, promises = self._buyers, list[_Promise]()
         for sale in buyers.sales:
             if sale.answer.result == "accepted":
                 promises.append(_promise_of(sale))
-                yield from self._check_sale(sale, promises[-1])
-                yield from self._check_rack_baseline(sale) if within_budget else ()
+                yield from self._check_sale(sale, promises[-1], claims)
+                yield from self._check_rack_baseline(sale, claims)
             elif sale.terms.mandatory:
                 yield Finding("refusal", f"{sale.answer.id}: a mandatory order was refused")
         for schedule in buyers.schedules:
@@ -88,6 +99,19 @@ class ContractOracle:
             yield from self._check_power(promise)
         yield from _check_sums(promises)
         yield from (Finding("incomplete", error) for error in buyers.errors if within_budget)
+
+    def check_status_reads(self, record: DrillRecord) -> Iterator[Finding]:
+        """The drill's check of reads, for the sales that `without_contracts` hides from it."""
+        lines: list[Line] = [
+            replace(read, event_ids=[x for x in read.event_ids if x.startswith(f"{PREFIX}e")])
+            for read in record.lines(StatusRead)
+        ]
+        for number, terms in enumerate(self._buyers.contracts.sales):
+            window = terms.at_s, terms.deadline_s, terms.hold_s
+            lines.append(EventSent(terms.at_s, f"{PREFIX}e{number}", *window, None))
+        for sale, view in ((sale, sale.answer) for sale in self._buyers.sales):
+            lines.append(EventAnswer(sale.answered_s, view.id, view.result, view.baseline_mw))
+        return reads.check(DrillRecord(record.meter, merge(lines)))
 
     def drops(self) -> Iterator[SoldDrop]:
         buyers = self._buyers
@@ -100,7 +124,7 @@ class ContractOracle:
                     each.name, each.programme, buyers.contracts.hall, *times_s, each.drop_mw
                 )
 
-    def _check_sale(self, sale: Sale, promise: _Promise) -> Iterator[Finding]:
+    def _check_sale(self, sale: Sale, promise: _Promise, claims: list[Claim]) -> Iterator[Finding]:
         answer, terms = sale.answer, sale.terms
         from_mw = answer.baseline_mw - answer.fallen_mw - answer.stacked_mw
         asked = promise._replace(
@@ -108,7 +132,12 @@ class ContractOracle:
         )
         if not isclose(answer.ordered_mw or promise.level_mw, asked.level_mw, abs_tol=SAME_MW):
             yield Finding("target", f"{answer.id}: its request comes to {asked.level_mw:.6g} MW")
-        if answer.ordered_mw is not None and "no lower than" not in (answer.reason or ""):
+        # Only an earlier promise that is not yet over can hold an order back.
+        others = (x for x in claims if x.asked_s != terms.at_s and x.end_s > terms.at_s)
+        held_back = "no lower than" in (answer.reason or "") and any(
+            x.asked_s < sale.due_s for x in others
+        )
+        if answer.ordered_mw is not None and not held_back:
             from_s, level_mw = sale.due_s + PAUSING_S, max(asked.level_mw, sale.floor_mw)
             all_given = _Promise(f"{answer.id}, beyond its firm part", from_s, sale.end_s, level_mw)
             yield from self._check_power(all_given._replace(rack=terms.rack, asked_s=terms.at_s))
@@ -118,12 +147,13 @@ class ContractOracle:
                 judged._replace(to_s=self._time_of(view.end)), view.verdict
             )
 
-    def _check_rack_baseline(self, sale: Sale) -> Iterator[Finding]:
-        """It is of when the rack was last free, so no more than it has truly drawn at some time."""
+    def _check_rack_baseline(self, sale: Sale, claims: list[Claim]) -> Iterator[Finding]:
+        """It is of when the rack was last free, which is no earlier than the first shedding."""
         answer, rack, at_s = sale.answer, sale.terms.rack, sale.terms.at_s
         if not (rack and self._racks):
             return
-        t_s, true_w = self._racks.between(rack, 0.0, at_s + sale.terms.deadline_s)
+        free_s = min(at_s, *(max(x.asked_s, x.due_s - LEAD_S) for x in claims))
+        t_s, true_w = self._racks.between(rack, free_s - BASELINE_S, sale.answered_s)
         least_mw, most_mw = true_w[t_s > at_s - BASELINE_S].min() / 1e6, true_w.max() / 1e6
         low_mw, high_mw = answer.baseline_range_mw or (answer.baseline_mw,) * 2
         if low_mw > most_mw * (1 + RACK_ERROR) or high_mw < least_mw * (1 - RACK_ERROR):
@@ -206,7 +236,7 @@ class ContractOracle:
         if share.max(initial=0) > ALLOWED_FACTOR:
             over = f"{share.max() - 1:.1%} over at {t_s[share.argmax()]:.2f} s"
             yield Finding("deadline", f"{promise.name}: power was {over}", owing.peak_miss())
-        elif promise.to_s - promise.from_s >= VISIBLE_S and share.sum() > len(share):
+        elif share.sum() > len(share):
             yield Finding(
                 "delivery",
                 f"{promise.name}: the mean was {share.mean() - 1:.2%} over",

@@ -27,6 +27,10 @@ ROUND_STEPS = 5
 """The usual time between two looks. After a longer one, as in a freeze, more steps are needed."""
 NEWS_STEPS = 13
 """A report can take 0.6 s to reach the leader, through a second relay."""
+WATCHED_STEPS = 625
+"""30 s, which is longer than any usual swing. A wrong profile excuses nothing after that."""
+FREELY = 0.94
+"""Of the top of a job's swing."""
 
 
 class _Interval(NamedTuple):
@@ -53,7 +57,7 @@ class EnvelopeOracle:
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
         self._slice_factor = 1 + physics.slice_overshoot
-        self._held, self._shortfalls = is_held_to_its_bounds(scenario), Shortfalls(scenario)
+        self._shortfalls = Shortfalls(scenario)
         self._wrong_draw = any(each.true_busy_w for each in scenario.workloads)
         self._wrong_swings = [n for n, each in enumerate(scenario.workloads) if each.true_swing]
         self._misdeclared = self._wrong_draw or bool(self._wrong_swings)
@@ -62,6 +66,7 @@ class EnvelopeOracle:
         self._wanted_w = np.zeros((NEWS_STEPS, scenario.servers))
         """By step. A job that has just ended is still winding down from what it truly wanted."""
         self._copied = np.zeros(scenario.servers, int)
+        self._watched_steps = np.zeros(scenario.servers, int)
         self._there_step = np.zeros(scenario.servers, int)
         self._raised_cap_w: Floats = np.zeros(scenario.servers, np.float32)
         """The highest raise that has been sent since the last look, or 0."""
@@ -79,7 +84,14 @@ class EnvelopeOracle:
         self._unreported[row] = (self._copied > 0) & (self._copied < NEWS_STEPS)
         if self._misdeclared:
             self._wanted_w[self._steps % NEWS_STEPS] = self._plant.span_w()[1]
+        if self._wrong_draw:
+            self._watch(self._wanted_w[self._steps % NEWS_STEPS])
         self._steps += 1
+
+    def _watch(self, wanted_w: Floats) -> None:
+        """A job shows what it wants only while it draws that."""
+        self._watched_steps[wanted_w != self._wanted_w[(self._steps - 1) % NEWS_STEPS]] = 0
+        self._watched_steps += self._plant.capped_draws() >= FREELY * wanted_w
 
     def granted(self, rise_cap_w: Floats) -> None:
         """The leader has sent orders, with these raises outstanding."""
@@ -87,8 +99,10 @@ class EnvelopeOracle:
             self._raised_cap_w = np.maximum(self._raised_cap_w, rise_cap_w)
 
     def looked(self, term: int, snapshot: SiteSnapshot, t_s: float) -> None:
-        if not self._held or self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
+        if self._steps < KEPT_STEPS or snapshot.inventory.names != self._names:
             return
+        if self._look and self._look.term != term:
+            self._watched_steps[:] = 0
         unknown_w = self._unknown_w(snapshot) + self._just_ended_w(snapshot)
         unknown_w += self._unreported_w(snapshot) + self._shortfalls.excused_w(snapshot)
         bounds = *self._ahead(snapshot, unknown_w), *self._seen(snapshot, unknown_w)
@@ -106,7 +120,7 @@ class EnvelopeOracle:
         wanted_w, draws = self._wanted_w.max(axis=0), snapshot.draws
         unknown_w: Floats = np.maximum(wanted_w - draws.low_w, 0)
         if self._wrong_draw:
-            return unknown_w
+            return np.where(self._watched_steps < WATCHED_STEPS, unknown_w, 0.0)
         # Where only a swing is wrong, the excuse is for that job alone, and for the unseen part.
         swings = np.isin(snapshot.allocations.workload, self._wrong_swings)
         cap_w = np.where(self._failing(), np.inf, snapshot.top_cap_w)
@@ -223,23 +237,3 @@ def _raised_between_w(before: SiteSnapshot, after: SiteSnapshot, sent_cap_w: Flo
     resumed_w = before.draws.level_w(sent_cap_w, taken_back) * taken_back
     top_w = np.maximum(after.top_w * raised, resumed_w)
     return after.inventory.by_scope(np.maximum(top_w - before.top_w, 0))
-
-
-def is_held_to_its_bounds(scenario: Scenario) -> bool:
-    """A smoothed site is checked even on worse hardware, less what `Shortfalls` puts down to it."""
-    return scenario.site.smooth or _is_rated(scenario)
-
-
-def _is_rated(scenario: Scenario) -> bool:
-    """The bounds are hard only within the hardware's ratings."""
-    physics = scenario.physics
-    worse = (name for name in physics.__struct_fields__ if name.startswith("true_"))
-    apart = "true_tail_s", "true_cap_settle_s", "true_meter_lag_s", "true_slice_overshoot"
-    return not (
-        any(getattr(physics, name) for name in worse if name not in apart)
-        or (physics.true_cap_settle_s or 0) > physics.cap_settle_s
-        or (physics.true_meter_lag_s or 0) > physics.meter_lag_s
-        or (physics.true_slice_overshoot or 0) > physics.slice_overshoot
-        or any(each.true_paused_w for each in scenario.server_types)
-        or any(each.true_queue_s for each in scenario.workloads)
-    )

@@ -29,6 +29,7 @@ _OF_PARKING: set[Cause] = {*_OF_ANSWERS, *_OF_ORDERS, "saves that cannot be stor
 DELAYS: dict[MissKind, set[Cause]] = {
     "answer": _OF_ANSWERS,
     "offer": _OF_PARKING,
+    "dip": {"most calendars wrong"},
     "floor": {"planned maintenance"},
     "event": _OF_ANSWERS | _OF_ORDERS,
     "limit": _OF_ANSWERS | _OF_ORDERS,
@@ -58,7 +59,8 @@ class Excuses:
         return replace(finding, excuse=excuses[0]) if excuses and all(excuses) else finding
 
     def _for(self, miss: Miss, stretch: Stretch) -> Iterator[str]:
-        yield from self._covering(RAISES, stretch, stretch.from_s)
+        if miss.kind in ("event", "limit", "call", "fall"):
+            yield from self._covering(RAISES, stretch, stretch.from_s)
         if miss.kind in ("call", "fall"):
             yield from self._too_little_load(miss, stretch)
         if not stretch.reached:

@@ -144,15 +144,16 @@ def _racks(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
 
 def _time_limits(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
     """A booking takes its whole offer, which counts on jobs' time limits running out before it."""
-    due_s, share = busy_s + rng.uniform(20, 90), rng.uniform(0.15, 0.4)
+    due_s, share = busy_s + rng.uniform(40, 110), rng.uniform(0.15, 0.4)
     at_s, pausable = BOOKED_S + rng.uniform(-2, 4), rng.random() < 0.3
+    from_s, spare_s = rng.choice((0, at_s, at_s)), rng.uniform(20, 90)
 
     def limited(job: JobGroup) -> JobGroup:
         ours = job.registered and not job.spread and job.unsliced_share is None
         if not ours or job.told or rng.random() >= share:
             return job
-        arrive_s = rng.choice((rng.uniform(0, 5), rng.uniform(0, 5), at_s + rng.uniform(1, 5)))
-        limit_s = max(due_s - arrive_s - rng.uniform(15, 60), 10)
+        arrive_s = from_s + rng.uniform(1, 5)
+        limit_s = max(due_s - arrive_s - spare_s, 10)
         job = replace(job, arrive_s=arrive_s, time_limit_s=limit_s, work_s=None)
         return job if pausable else replace(job, pausable=False, pause=None)
 

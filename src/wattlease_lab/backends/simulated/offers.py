@@ -42,16 +42,21 @@ def check(
             sent_s <= answer.t_s and answered_s >= quote.asked_s
             for sent_s, answered_s in acceptances_s
         )
-        if not (
-            overtaken or _baseline_fell(each) or _lost_to_failover(each, elected_s, meter, site)
-        ):
-            yield Finding(
-                "offer",
-                f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
-                f"{quote.asked_s:.2f} s and refused at {answer.t_s:.2f} s, with "
-                f"{answer.feasible_mw} MW on offer ({answer.reason})",
-                wait("offer", quote.asked_s, answer.t_s),
-            )
+        excuses = {
+            "another commitment came between": overtaken,
+            "the baseline fell": _baseline_fell(each),
+            "the deadline had no room for a failover": _lost_to_failover(
+                each, elected_s, meter, site
+            ),
+        }
+        yield Finding(
+            "offer",
+            f"{sent.id}: {quote.offer_mw:.6g} MW was offered ({quote.source}) at "
+            f"{quote.asked_s:.2f} s and refused at {answer.t_s:.2f} s, with "
+            f"{answer.feasible_mw} MW on offer ({answer.reason})",
+            wait("offer", quote.asked_s, answer.t_s),
+            next((excuse for excuse, holds in excuses.items() if holds), ""),
+        )
 
 
 def bookings_s(record: DrillRecord) -> Iterator[tuple[float, float]]:
@@ -72,6 +77,9 @@ def _lost_to_failover(
 ) -> bool:
     """A new leader had no time to reach every server, and to pause jobs if none had been."""
     quote, sent, answer = refused
+    room_s = promised.failover_s(site.timing) + site.timing.reach_s + site.ratings.pause_settle_s
+    if sent.start_s + sent.deadline_s - sent.t_s >= room_s:
+        return False
     since_s = max(sent.t_s, answer.t_s - promised.failover_s(site.timing))
     took_over_s = max((at_s for at_s in elected_s if since_s <= at_s <= answer.t_s), default=None)
     if took_over_s is None:

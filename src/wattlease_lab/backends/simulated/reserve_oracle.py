@@ -12,6 +12,8 @@ from wattlease_lab.backends.simulated import windows
 from wattlease_lab.backends.simulated.world import ViolationError
 from wattlease_lab.checks import firings
 from wattlease_lab.checks.findings import Finding
+from wattlease_lab.checks.firings import Firing
+from wattlease_lab.checks.reserves import LEAST_SCORE
 from wattlease_lab.plant.frequency import Frequency
 from wattlease_lab.record import DrillRecord, ReserveCalled
 
@@ -22,6 +24,7 @@ SAME_S = 0.3
 """The logged time of a firing is within this of its cause, inside the fault budget."""
 NOISE_HZ = 0.01
 APART_S = 0.01
+ROUNDING = 1e-6
 
 
 class ReserveOracle:
@@ -70,7 +73,10 @@ class ReserveOracle:
         for event in (each for each in state.events.values() if each.reserve):
             yield from self._check_cause(record, state, event)
             yield from self._check_verdict(record, event)
-        for firing in firings.firings(record) if within_budget else ():
+        fired = firings.firings(record)
+        for firing in fired:
+            yield from self._check_owed(record, state, firing)
+        for firing in fired if within_budget else ():
             logged = state.reserves[firing.sent.id].firings
             times_s = [self._time_s(state.events[each.event].start.timestamp()) for each in logged]
             since_s = firing.at_s - SAME_S if firing.number > 1 else -np.inf
@@ -117,6 +123,23 @@ class ReserveOracle:
             yield Finding(
                 "reads", f"{event.request.id} was logged with no call or fall to cause it"
             )
+
+    def _check_owed(self, record: DrillRecord, state: State, firing: Firing) -> Iterator[Finding]:
+        """What the log says that a firing owed, against what was sold and the true baseline."""
+        sent, site = firing.sent, self._cluster.site
+        for event in (each for each in state.events.values() if each.reserve == sent.id):
+            if abs(self._time_s(event.start.timestamp()) - firing.at_s) > SAME_S:
+                continue
+            name, held = event.request.id, record.meter.between(firing.due_s, firing.end_s)
+            owed_mw = (event.baseline_w - event.stacked_w - (event.target_w or 0.0)) / 1e6
+            if owed_mw > sent.mw * (1 + ROUNDING):
+                yield Finding("target", f"{name} owes {owed_mw:.4g} MW, of {sent.mw:.4g} MW sold")
+            if event.judged and not (event.missed or event.fell_short or event.unwatched):
+                most_mw = firing.baseline_mw * (1 + 2 * site.ratings.meter_bias)
+                most_mw += (1 - LEAST_SCORE) * sent.mw
+                short = held.power_w() / 1e6 > most_mw - firing.owed_mw(held.t_s)
+                if windows.longest_s(held.t_s, short) >= windows.VISIBLE_S:
+                    yield Finding("reads", f'{name}: the verdict is "kept", and less was given')
 
     def _check_verdict(self, record: DrillRecord, event: EventRecord) -> Iterator[Finding]:
         """As for any event, it is wrong only where the truth is beyond the meters' error."""

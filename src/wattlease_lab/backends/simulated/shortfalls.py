@@ -14,6 +14,7 @@ class Shortfalls:
             max((getattr(physics, f"true_{name}") or 0.0) - getattr(physics, name), 0.0)
             for name in ("cap_settle_s", "pause_settle_s", "meter_lag_s")
         )
+        pause_s += max((each.true_queue_s for each in scenario.workloads), default=0.0)
         self._late_s: float = max(cap_s, pause_s) + meter_s
         self._fans_share = physics.true_tail_share
         self._paused_w = np.array([(x.true_paused_w or x.idle_w) - x.idle_w for x in kinds], float)

@@ -66,14 +66,15 @@ def test_a_refused_offer(refused_s, acceptances_s, elected_s, shed, caught):
     refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW, BASELINE_MW), SENT, answer)]
     power = meter((10.2, 5.9)) if shed else meter()
     findings = offers.check(refused, acceptances_s, elected_s, power, site_of(site()))
-    assert [each.rule for each in findings] == ["offer"] * caught
+    assert [not each.excuse for each in findings] == [caught]
 
 
 @pytest.mark.parametrize(("fallen", "caught"), [(-0.02, True), (0.002, True), (0.004, False)])
 def test_an_offer_may_be_refused_only_if_the_baseline_fell_past_its_slack(fallen, caught):
     answer = EventAnswer(10.01, "e", "refused", BASELINE_MW * (1 - fallen), reason="no")
     refused = [RefusedOffer(Quote("standing", 9.99, DROP_MW, BASELINE_MW), SENT, answer)]
-    assert len(list(offers.check(refused, [], [], meter(), site_of(site())))) == caught
+    [finding] = offers.check(refused, [], [], meter(), site_of(site()))
+    assert (not finding.excuse) == caught
 
 
 def rules(commitment, power):
