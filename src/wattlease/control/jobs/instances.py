@@ -26,6 +26,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import has_slices
 from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
 from wattlease.ledger.records import JobRecord
+from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
 from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
@@ -258,10 +259,12 @@ class InstanceReconciler:
                 return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        pattern = pattern_of(job.spec, job.phase_s, site.ratings)
+        then = self.allocations.began_under(job)
+        pattern = pattern_of(job.spec, job.phase_s, then.ratings)
         start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
-        if pattern and not has_slices(self.allocations.parts_of(job.spec), site):
+        if pattern and not has_slices(self.allocations.parts_of(job.spec), then):
             start = replace(start, pattern=None, sliceable=False)
+        start = replace(start, owner=JobOwner(job.submitted_by, job.team))
         if (saved := job.checkpoint) is None:
             return start
         if not self.copy_manager.fenced(job, now):
