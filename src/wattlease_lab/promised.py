@@ -13,7 +13,7 @@ ALLOWED_FACTOR = 1.03
 SILENT_SHARE = 0.05
 """The fault budget: this share of all servers may be cut off."""
 LEAD_S = 14.1
-"""The leader begins to shed at most this long before a deadline."""
+"""The leader begins to shed at most this long before a deadline, by default."""
 LEAST_RETURN_S = 60.0
 
 
@@ -43,6 +43,11 @@ def self_cap_s(timing: Timing, ratings: Ratings) -> float:
 def stuck_pause_s(timing: Timing, ratings: Ratings) -> float:
     """From a lease's end: the guard's wait, and three cap commands that are seen to fail."""
     return timing.guard_s + 3 * cap_check_s(ratings)
+
+
+def lead_s(timing: Timing, ratings: Ratings) -> float:
+    """Four failovers, the orders' trip, and the time for servers that get none to cap."""
+    return 4 * failover_s(timing) + timing.reach_s + self_cap_s(timing, ratings)
 
 
 def longest_grace_s(site: Site) -> float:

@@ -306,7 +306,7 @@ class Changes:
         return bool(self._started_at.max(initial=LONG_AGO) > LONG_AGO)
 
     def light(self, standing: Standing, draws: Draws, metered: Mask, likely_w: Floats) -> Ints:
-        """The changing servers whose jobs want less than usual, so that their readings stand.
+        """The changing servers whose jobs want more or less than usual, so their readings stand.
 
         A job that is reading its input draws the same whatever its cap does.
         """
@@ -330,7 +330,12 @@ class Changes:
         for_s = standing.now - started_at[first] - ratings.pause_settle_s / 2
         for_s = np.minimum(for_s, self._tried_s)
         np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
-        return at[light]
+        # The model has only the middle of a swing, and a slow one stays at either end for long.
+        margin_w, free_w = 2 * self._misread * draw_w, np.minimum(cap_w, likely_w[at])
+        trough = (np.abs(draw_w - draws.low_w[at]) < margin_w) & (draw_w + 2 * margin_w < free_w)
+        crest = np.abs(draw_w - draws.high_w[at]) < margin_w
+        crest &= (likely_w[at] + 2 * margin_w < draw_w) & (draw_w < standing.cap_w[at] + margin_w)
+        return at[light | trough | crest]
 
     def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
         """What is still to come of the raised caps that are seen to rise more slowly than rated."""

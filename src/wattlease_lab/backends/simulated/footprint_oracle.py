@@ -21,6 +21,8 @@ from wattlease_lab.plant.plant import Plant
 
 BITES = 0.9
 """A cap over this share of a server's present draw only trims its swings."""
+MISTIMED = 1.05
+"""The lead counts caps at their measured speed, which may be a little under the true one."""
 ON_ITS_WAY_S = 4.5
 """An order can reach its server for as long as a lease lasts."""
 
@@ -60,7 +62,8 @@ class FootprintOracle:
     def check(self, claims: list[Claim], zero: float) -> Iterator[Finding]:
         """The first lowering outside them all. A glide may begin as soon as it is asked for."""
         site = self._site
-        lead_s = inf if site.ramp_mw_per_min else promised.LEAD_S
+        lead_s = promised.lead_s(site.timing, site.ratings) * MISTIMED
+        lead_s = inf if site.ramp_mw_per_min else lead_s
         back_s = promised.return_s(site) + climb_s(site)
         spans_s = [(max(x.asked_s, x.due_s - lead_s), x.end_s + back_s) for x in claims]
         for t_s, what in ((at - zero, what) for at, what in self._lowerings if at > zero > 0):
