@@ -28,7 +28,6 @@ BROKEN = {
     "large-519851903": {"ramp book"},
     "large-519852623": {"envelope"},
     "large-519853178": {"envelope"},
-    "mandatory-limits-519850520": {"incomplete"},
     "minute-ramps-536107899": {"minute ramp"},
     "minute-ramps-61000215-under-4": {"minute ramp"},
     "minute-ramps-61000246": {"minute ramp"},

@@ -31,6 +31,14 @@ def test_a_random_run_breaks_nothing(seed):
 
 
 @pytest.mark.full
+@pytest.mark.parametrize("seed", "1234")
+@pytest.mark.parametrize("kind", ["--minute-ramps", "--fleet", "--late-plans", "--slow-rounds"])
+def test_a_random_run_of_another_kind_breaks_nothing(kind, seed):
+    result = CliRunner().invoke(app, ["simulate", kind, "--seed", seed])
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.full
 @pytest.mark.timeout(3600)
 @pytest.mark.cores(1)  # The longest test of all: at idle priority, CI would wait for it.
 def test_a_month_of_events_breaks_nothing():
