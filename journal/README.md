@@ -43,6 +43,11 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [testers-scripts-rerun](testers-scripts-rerun.md): what became of the scripts that first showed the bugs.
 - [caveats](caveats.md): each caveat of 0.3.0's manual, and whether it is gone, a known issue or a limit.
 - [release-not-taken](release-not-taken.md): the release with reserves, and which of its fixes were carried over.
+- [kept-nodes](kept-nodes.md): under a promise, a node keeps its unit and pattern.
+- [outlived-settings](outlived-settings.md): settings that a job outlives.
+- [planned-limits](planned-limits.md): scheduled DSX targets in the log.
+- [slurmctld-lends](slurmctld-lends.md): with every adapter dead, slurmctld has the time lent.
+- [thirteen-months](thirteen-months.md): what the ledger forgets, and when.
 
 ## The whole
 
