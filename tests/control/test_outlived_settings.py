@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
+from wattlease.cli.site import proposal
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import StopSample, stop_kind
 from wattlease.model import api
@@ -104,3 +105,16 @@ def test_no_server_changes_its_mode_by_changing_its_rack(moved):
     [refusal] = into_rack_of(moved, 3 - moved).refusals
     assert f"{servers[moved].name} into or out of shadow mode" in refusal
     assert into_rack_of(5, 2).applied
+
+
+def test_nothing_is_admitted_by_the_old_inventory_while_a_change_is_on_its_way():
+    live = LiveSite(2, changeable=True)
+    host, changed = live.cluster.leader(), replace(live.site_in_force(), ramp_mw_per_s=0.2)
+    request = proposal(changed, live.ask(api.GetSite()))[1]
+    assert not live.leader._awaits_gated()
+    host.call(host.life, host.request, request, lambda _: None)
+    while not host.core._changing:
+        live.wait(0.0001)
+    assert live.leader._awaits_gated()
+    live.wait(4)
+    assert live.leader.ledger.revision == 1 and not live.leader._awaits_gated()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.control.jobs.test_roll_call import Site
 from wattlease import raft
 from wattlease.ledger.entries import JobStopping
+from wattlease.model import api
 from wattlease.model.failures import KEPT_FOR
 from wattlease.persistence import backups
 
@@ -39,3 +40,14 @@ def test_an_override_of_an_old_log_keeps_a_failed_jobs_checkpoint_for_the_whole_
     now = backup.taken_at + KEPT_FOR + DAY
     state = backups.replay(backups.refound(replace(backup, taken_at=now), FOUNDER, now))
     assert state.jobs[1].kept_until == now + KEPT_FOR
+
+
+def test_the_baseline_of_an_event_is_restored_only_while_that_event_lasts():
+    site = Site()
+    site.do(api.SubmitEvent(api.EventRequest("e", 10, 7200, limit_mw=0.018, mandatory=True)))
+    site.back_up()
+    during, after = (
+        backups.replay(backups.refound(site.backup, FOUNDER, site.backup.taken_at + age))
+        for age in (DAY / 24, DAY)
+    )
+    assert during.loads.holds.halls and not after.loads.holds.halls

@@ -1,11 +1,15 @@
 """What a restored ledger may no longer believe."""
 
 from collections.abc import Collection
-from datetime import datetime
+from datetime import datetime, timedelta
 
+from wattlease.ledger.loads import LoadRows, LoggedHolds
 from wattlease.ledger.records import RollCall, State
 from wattlease.model import packing
 from wattlease.model.failures import KEPT_FOR
+
+RECOVERED = timedelta(minutes=30)
+"""This long after an event, the load from before it is no baseline any more."""
 
 
 def doubt_servers(
@@ -37,6 +41,17 @@ def keep_checkpoints(state: State, at: datetime) -> None:
     for job in state.jobs.values():
         if job.kept_until is not None:
             job.kept_until = max(job.kept_until, at + KEPT_FOR)
+
+
+def forget_ended_holds(state: State, taken_at: datetime, at: datetime) -> None:
+    """Or a leader that comes back in a later event would take this one's baseline for its own."""
+    goes_on = any(
+        (event.start <= taken_at or name in state.memory.acting) and at < event.end + RECOVERED
+        for name, event in state.events.items()
+        if event.target_w is not None
+    )
+    if not (goes_on or state.standing_limits or at < taken_at + RECOVERED):
+        state.loads.note(LoggedHolds(), LoadRows())
 
 
 def end_roll_call(state: State, unknown: Collection[int], at: datetime) -> None:

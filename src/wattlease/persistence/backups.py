@@ -13,7 +13,7 @@ from wattlease import raft
 from wattlease.ledger import state
 from wattlease.ledger.entries import Record
 from wattlease.ledger.records import State
-from wattlease.ledger.restoring import doubt_servers, keep_checkpoints
+from wattlease.ledger.restoring import doubt_servers, forget_ended_holds, keep_checkpoints
 from wattlease.model.formats import ProductRelease
 from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine
@@ -139,6 +139,7 @@ def refound(
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
     doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
     keep_checkpoints(ledger, now)
+    forget_ended_holds(ledger, taken_at, now)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
     return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.jobs.test_roll_call import SPEC, Site
+from tests.control.jobs.test_roll_call_servers import Grown
 from tests.control.live import LiveSite
 from wattlease.model import api
 from wattlease.model.api import Caller
@@ -168,3 +169,37 @@ def test_servers_obey_a_firing_whose_number_the_lost_log_had_used():
     survivor.call(survivor.life, survivor.core.request, *call, survivor.clock.read(), "grid")
     live.wait(1)
     assert sum(live.cluster.plant.draws()) / 1e6 <= before_mw - terms.mw
+
+
+def test_a_firing_is_held_on_though_the_backup_lacks_the_one_before_it():
+    live = BackedUp(8)
+    period = {"start": live.world.calendar(), "end": live.world.calendar(3600)}
+    terms = ReserveRequest(id="r", mw=0.02, deadline_s=1, hold_s=30, **period)
+    assert live.ask(api.BookReserve(terms)).result == "accepted"
+    live.wait(3)
+    live.back_up()
+    live.ask(api.CallReserve("r", "monday"))
+    live.wait(70)
+    before_mw = live.power_mw()
+    live.ask(api.CallReserve("r", "tuesday"))
+    live.wait(5)
+    live.restore(22)
+    assert live.power_mw() <= before_mw - terms.mw
+    assert len(live.ask(api.GetReserve("r")).firings) == 1
+
+
+def test_a_booking_makes_room_for_the_servers_that_the_backup_lacks():
+    site = Grown()
+    limit = api.EventRequest("e", 10, 15, limit_mw=0.07, start=site.world.calendar(70))
+    event = site.ask(api.SubmitEvent(limit))
+    assert event.result == "accepted"
+    site._backup = site._restorer.back_up()
+    servers = tuple(replace(server, relays=None) for server in site.after.servers)
+    site.grow(grown := replace(site.after, servers=servers, relays=site.before.relays))
+    for name in site.added:
+        site.ask(api.SubmitJob(name, SPEC))
+    site.wait(12)
+    site.restore()
+    site.wait((event.due - site.world.calendar()).total_seconds() + 8)
+    assert sum(site.cluster.plant.draws()) <= 70_000
+    assert site.apply(grown).applied

@@ -15,6 +15,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -103,6 +104,19 @@ class RollCaller:
         if self._is_outdated():
             return OUTDATED
         return None if self.copy_manager.knows_former_inventory() else UNHEARD
+
+    def uncounted_w(self) -> dict[int, float]:
+        """By scope: the most that the missing servers draw, as far as the stores describe them."""
+        uncounted_w: defaultdict[int, float] = defaultdict(float)
+        if lost := self._lost_change():
+            site, halls = lost.new, self._inventory.hall_index
+            for row in sorted(site.index_of[x] for x in self.missing() if x in site.index_of):
+                kind, hall = site.type_named[site.servers[row].type], site.servers[row].hall
+                for scope in {WHOLE_SITE, halls.get(hall, WHOLE_SITE)}:
+                    uncounted_w[scope] += (
+                        kind.peak_w if site.in_shadow(row) else kind.leaseless_cap_w
+                    )
+        return uncounted_w
 
     def was_in_force(self, site: Site) -> bool:
         """Whether the replaced history had changed to this inventory, so that it is a fact."""
