@@ -11,7 +11,9 @@ from wattlease.adapters.openadr.signals import SignalSpan, SignalStep
 AT_ONCE = timedelta(seconds=1)
 """An interval that begins this soon after it was issued is meant to begin at once."""
 NEARLY_DUE = timedelta(seconds=2)
-"""A deadline that is first seen this close is tried, but is as good as passed."""
+"""A deadline that is this close is tried, but is as good as passed."""
+STALE = timedelta(seconds=60)
+"""An older start gives way to the present, since the cluster keeps only minutes of readings."""
 LONGEST = timedelta(days=7)
 """The API's longest hold. A longer interval is promised a week at a time."""
 RENEWAL = timedelta(days=1)
@@ -38,12 +40,14 @@ class Window:
     ramp_up: timedelta
     owed: bool = False
     """The grid counts on it already, so a deadline that is past earns no new ramp-up period."""
+    strict: bool = False
+    """Nothing stands for it yet, so it is promised by the grid's deadline or not at all."""
 
     def ramps(self, calendar: Callable[[], datetime]) -> Iterator[RampPeriod]:
         """What to ask for, in turn. If the grid's deadline is past, that is the rest from now."""
         late = self._is_late(calendar())
-        if calendar() < self.ramp.due:
-            yield self.ramp
+        if (now := calendar()) < self.ramp.due:
+            yield self.ramp._replace(start=now) if self.ramp.start < now - STALE else self.ramp
         hurried = [length for length in HURRIED if self.owed and length < self.ramp_up]
         for length in (*hurried, self.ramp_up) if late else ():
             if (start := max(calendar(), self.step.begin)) < self.step.end:
@@ -54,7 +58,9 @@ class Window:
         return max(now, self.step.begin) + self.ramp_up if self._is_late(now) else self.ramp.due
 
     def _is_late(self, now: datetime) -> bool:
-        return self.ramp.due - now < min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2)
+        """Whether it may be given a later deadline than the grid's."""
+        nearly_due = min(NEARLY_DUE, (self.ramp.due - self.ramp.start) / 2)
+        return not self.strict and self.ramp.due - now < nearly_due
 
 
 def windows(terms: DispatchTerms, superseded: Sequence[SignalSpan], now: datetime) -> list[Window]:
