@@ -118,3 +118,20 @@ def test_nothing_is_admitted_by_the_old_inventory_while_a_change_is_on_its_way()
     assert live.leader._awaits_gated()
     live.wait(4)
     assert live.leader.ledger.revision == 1 and not live.leader._awaits_gated()
+
+
+def test_changes_do_not_use_up_the_time_in_which_jobs_must_end_for_a_booking():
+    live = LiveSite(2, changeable=True, jobs=())
+    event = live.event("e", 10, 5, notice_s=215, limit_mw=0.005)
+    for name in "ab":
+        live.submit(name, pause="never", time_limit_s=90)
+    live.wait(8)
+    assert live.state("b") == "running"
+    changes = 0
+    while live.seconds(event.start) > live.world.t_s + 10:
+        if not live.apply(storage_gb_per_s=300.0 + changes).applied:
+            break
+        changes += 1
+        live.wait(3)
+    assert changes > 3
+    live.assert_kept(event)

@@ -22,9 +22,11 @@ from wattlease.fleet.entries import FleetRecord
 from wattlease.fleet.ledger import FleetLedger
 from wattlease.fleet.state import FleetState
 from wattlease.ledger.amending import refusal_of
+from wattlease.ledger.loads import LoggedLoads
 from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.copies import Fence
+from wattlease.model.failures import KEPT_FOR
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.jobs import ShardKey
 from wattlease.model.papers import LastHeard
@@ -91,7 +93,11 @@ def test_the_backup_restores(old):
     for job in (job for job in whole.jobs.values() if job.placed):
         job.sessions, job.lent_s = (), job.lent_s + (now - backup.taken_at).total_seconds()
     for job in (job for job in whole.jobs.values() if job.kept_until):
-        job.kept_until += now - backup.taken_at
+        job.kept_until = now + KEPT_FOR
+    for enrolment in whole.access.enrolments.values():
+        enrolment.revoked = True
+    if not whole.standing_limits:  # Every event of the backup ended long ago.
+        whole.loads = LoggedLoads(overhead=whole.loads.overhead)
     jumped = {
         name: getattr(restored, name) for name in ("format", "history", "last_job", "last_token")
     }
