@@ -197,8 +197,9 @@ def test_a_booking_makes_room_for_the_servers_that_the_backup_lacks():
     servers = tuple(replace(server, relays=None) for server in site.after.servers)
     site.grow(grown := replace(site.after, servers=servers, relays=site.before.relays))
     for name in site.added:
-        site.ask(api.SubmitJob(name, SPEC))
-    site.wait(12)
+        site.ask(api.SubmitJob(name, replace(SPEC, workload="fresh")))
+    site.wait(20)
+    assert [site.ask(api.GetJob(name)).state for name in site.added] == ["running"] * 2
     site.restore()
     site.wait((event.due - site.world.calendar()).total_seconds() + 8)
     assert sum(site.cluster.plant.draws()) <= 70_000
