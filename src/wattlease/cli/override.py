@@ -36,8 +36,8 @@ _LOSS = """\
 {name} would become the only member, with this log:
 {contents}
 Whatever the cluster committed after that entry is lost, although it was acknowledged:
-  - events, reserves and schedules accepted since are not kept, and cancelled ones are in force;
-  - a standing limit goes back to the limit that it had then;
+  - accepted events are no longer kept, and cancelled ones are in force again;
+  - so too for reserves and schedules, and a standing limit goes back to the limit that it had then;
   - jobs that were submitted since are gone, unless they run or have a checkpoint;
   - jobs that ended since read as failed, or run again if no store remembers their end;
   - API tokens made since are gone, and those revoked since work again if no store answers;

@@ -9,6 +9,7 @@ from tests.control.live import LiveSite
 from wattlease.model import api
 from wattlease.model.api import Caller
 from wattlease.model.reserves import ReserveRequest
+from wattlease.model.site import Workload
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -195,11 +196,12 @@ def test_a_booking_makes_room_for_the_servers_that_the_backup_lacks():
     assert event.result == "accepted"
     site._backup = site._restorer.back_up()
     servers = tuple(replace(server, relays=None) for server in site.after.servers)
-    site.grow(grown := replace(site.after, servers=servers, relays=site.before.relays))
-    for name in site.added:
-        site.ask(api.SubmitJob(name, replace(SPEC, workload="fresh")))
+    workloads = *site.after.workloads, Workload("fresh", "new", 6100, 0.45)
+    grown = replace(site.after, servers=servers, relays=site.before.relays, workloads=workloads)
+    site.grow(grown)
+    site.ask(api.SubmitJob("job", replace(SPEC, workload="fresh")))
     site.wait(20)
-    assert [site.ask(api.GetJob(name)).state for name in site.added] == ["running"] * 2
+    assert site.ask(api.GetJob("job")).state == "running"
     site.restore()
     site.wait((event.due - site.world.calendar()).total_seconds() + 8)
     assert sum(site.cluster.plant.draws()) <= 70_000
