@@ -38,7 +38,7 @@ test-kubernetes: $(VENV)/installed-all .venv/kubernetes/installed
 	$(BIN)/pytest -qs tests/adapters/kubernetes/test_control_plane.py tests/adapters/kubernetes/real_clusters.py $(ARGS)
 
 test-known: CORES_PER_WORKER = 2
-test-known: $(VENV)/installed-all .venv/kubernetes/installed
+test-known: $(VENV)/installed-all
 	PATH=$(abspath $(BIN)):$$PATH $(BIN)/$(PYTEST) tests/known/real_faults.py
 
 fuzz-native: $(VENV)/installed-test

@@ -110,4 +110,4 @@ The scripts of jobs, servers, events, connectors, stores, recovery and histories
 | a moved job that goes back; boots that take a save's room; checkpoints after an event | They need a check, and were not mended this time |
 | a gang with one spare server | Its ranks count independently, so its checks disagreed. It left the server by failing, which is not what it tests |
 | Slurm's granted preemption | The copy exits with 0, but nothing was preempted |
-| Slurm's dead node, and its ties | The offer that they wait for did not come, in 150 and 60 s. Traced later, in new copies: the ties' offer came once its eight jobs were measured, in 36 s, and the script passed. The dead node's one gang is alone on its site and is only capped, so its floor is the 103 kW of [that rule's cost](slurm-fails-safe.md#what-the-rule-costs) |
+| Slurm's dead node, and its ties | The offer that they wait for did not come, in 150 and 60 s. Traced later, in new copies: the ties' offer came once its eight jobs were measured, in 36 s, and the script passed. The dead node's one gang is alone on its site, and such a job is by design never measured and only capped, so its floor is the 103 kW of [that rule's cost](slurm-fails-safe.md#what-the-rule-costs) |

@@ -18,7 +18,7 @@ NODES = [f"g{number}" for number in range(1, 6)]
 class GatedCluster(FakeCluster):
     def __init__(self, clock):
         super().__init__(clock)
-        self.questions, self.most_share = [], float("inf")
+        self.questions, self.most_share, self.gate_open = [], float("inf"), True
 
     def report_occupancy(self, occupied, fault=None, gate_open=False):
         self.gate_open = gate_open

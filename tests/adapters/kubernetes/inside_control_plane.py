@@ -50,8 +50,8 @@ class Rig:
 
     def close_gate(self):
         self.cluster.book(600, 60)
-        self.until(gates_of_a_new_pod)
-        assert not self.cluster.gate_open
+        self.until(lambda: not self.cluster.gate_open)
+        assert gates_of_a_new_pod()
 
 
 @pytest.fixture(scope="module")
