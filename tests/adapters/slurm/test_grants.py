@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.slurm.fakes import DAY_S, policy
+from tests.adapters.slurm.fakes import DAY_S, World, policy
+from wattlease.adapters.slurm.ports import SlurmNode
 from wattlease.adapters.slurm.starts import IDLE_S
 from wattlease.api.errors import ApiError
 
@@ -123,3 +124,36 @@ def test_a_job_that_can_be_lent_no_time_is_asked_for_at_full_speed(booked, why):
     booked.restart()
     booked.run()
     assert booked.cluster.asked == [(1, "never", None, False, "full speed")]
+
+
+def test_a_job_that_is_granted_empty_nodes_is_kept_off_the_spare_cpus_of_others(booked):
+    booked.slurm.add(9, "g1", "g2", "g3", exclusive=False)
+    booked.run()
+    booked.slurm.add(1, exclusive=False, cpus=4, node_count=2)
+    booked.run(2)
+    assert booked.slurm.jobs["1"].nodes == ("g4", "g5")
+
+
+def test_a_job_of_two_partitions_is_kept_to_the_type_of_server_that_it_was_granted(booked):
+    booked.slurm.more_nodes = [SlurmNode("c1", "cpu", True, 2, 2)]
+    booked.slurm.add(1, partitions=("cpu", "batch"))
+    booked.run(2)
+    assert booked.cluster.reserved == [("solve", 1)] and booked.slurm.jobs["1"].nodes == ("c1",)
+
+
+def test_a_job_of_two_partitions_is_asked_for_with_the_hungrier_workload():
+    world = World(partitions={"batch": {"workload": "infer"}})
+    world.cluster.book(DAY_S, 1800)
+    world.cluster.grants = 1
+    world.slurm.add(1, partitions=("batch", "other"))
+    world.run(2)
+    assert world.cluster.reserved == [("train", 1)]
+
+
+def test_a_job_that_must_join_an_unsliced_one_is_asked_for_on_that_very_node(booked):
+    busy = "g1", "g2", "g3", "g4", "g5"
+    booked.slurm.add(9, *busy, exclusive=False, limit_min=1, comment="wattlease:pause=never")
+    booked.run()
+    booked.slurm.add(1, exclusive=False)
+    booked.run(2)
+    assert booked.cluster.named == [(booked.slurm.jobs["1"].nodes, False)]

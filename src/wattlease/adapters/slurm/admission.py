@@ -218,6 +218,17 @@ class QueueAdmission:
         """The nodes that it must keep off for its grant to be true. None if it is refused."""
         now, grants = self.view.now, self.grants
         shares = preempts or not self.registered.sliceable.isdisjoint(nodes)
+        # Slurm may use any node that is not barred, and puts a task on any CPU that is idle.
+        barred = barred | grants.of_other_types(nodes)
+        joins = False
+        if not (shares or job.exclusive):
+            empty = [node for node in nodes if node not in self.view.free_at]
+            if self.availability.suffice(job, empty):
+                nodes, barred = empty, barred.union(self.view.free_at)
+            else:
+                shares, joins = True, self.availability.suffice(job, nodes)
+        if self.keeps_apart and not (preempts or job.exclusive):
+            barred |= self.registered.sliceable
 
         def granted(servers: int) -> bool:
             question = grants.question(job, nodes, servers, shares, self.view)
@@ -225,7 +236,7 @@ class QueueAdmission:
 
         least = grants.question(job, nodes, job.node_count, shares, self.view)
         spreading = grants.full_speed.spreads_on(job, self.view)
-        if least is not None and not spreading.isdisjoint(nodes):
+        if least is not None and (joins or not spreading.isdisjoint(nodes)):
             few = self._few(job, nodes, preempts)
             if (exact := grants.question_on(job, few, shares, self.view)) and grants.granted(
                 job, exact, now

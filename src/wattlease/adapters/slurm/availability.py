@@ -102,6 +102,11 @@ class NodeAvailability:
         cpus = list(accumulate(self._idle_cpus[name] for name in ranked))
         return ranked[: max(job.node_count, bisect_left(cpus, job.cpus) + 1)]
 
+    def suffice(self, job: QueueEntry, nodes: Collection[str]) -> bool:
+        """Whether it could start on the idle CPUs of these alone."""
+        has_cpus = sum(self._idle_cpus[name] for name in nodes) >= job.cpus
+        return has_cpus and len(nodes) >= job.node_count and job.required.issubset(nodes)
+
     def take(self, job: QueueEntry, nodes: Collection[str]) -> None:
         ends_at = self._view.now + job.limit_s
         self._taken.update(nodes)

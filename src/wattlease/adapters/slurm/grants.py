@@ -4,6 +4,8 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
@@ -77,8 +79,11 @@ class StartGrants:
     ) -> Question | None:
         """For the hungriest type among `nodes`. None if none is a server with a workload."""
         site = self._site
-        kinds = {site.servers[site.index_of[name]].type for name in nodes if name in site.index_of}
-        specs = list(filter(None, (self._rules.spec(job, kind, 1) for kind in kinds)))
+        kinds = self._types_of(nodes)
+        options = [replace(job, partitions=(name,)) for name in job.partitions] or [job]
+        specs = list(
+            filter(None, (self._rules.spec(x, kind, 1) for x in options for kind in kinds))
+        )
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
@@ -88,12 +93,23 @@ class StartGrants:
         for_s = view.policy.longest_run_s(job)
         return Question(spec.workload, servers, pause, for_s, shares, full_speed)
 
+    def of_other_types(self, nodes: Collection[str]) -> set[str]:
+        """The servers that a question about these nodes does not cover."""
+        kinds = self._types_of(nodes)
+        return {server.name for server in self._site.servers if server.type not in kinds}
+
+    def _types_of(self, nodes: Collection[str]) -> set[str]:
+        site = self._site
+        return {site.servers[site.index_of[name]].type for name in nodes if name in site.index_of}
+
     def question_on(
         self, job: QueueEntry, nodes: Collection[str], shares: bool, view: SlurmView
     ) -> Question | None:
         """For a job that will have just these nodes."""
         servers = sum(node in self._site.index_of for node in nodes)
-        return self._with_spread(self.question(job, nodes, servers, shares, view), job, nodes, view)
+        question = self.question(job, nodes, servers, shares, view)
+        question = self._named(question, nodes) if shares else question
+        return self._with_spread(question, job, nodes, view)
 
     def _with_spread(
         self, question: Question | None, job: QueueEntry, nodes: Collection[str], view: SlurmView
