@@ -102,6 +102,33 @@ spec:
   validationActions: [Deny]
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
+# Nor can a CronJob begin to replace its runs while it has one, whose node would need full speed.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: wattlease-cron}
+spec:
+  failurePolicy: Fail
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [batch], apiVersions: [v1], resources: [cronjobs], operations: [UPDATE]}
+  matchConditions:
+    - name: gate-is-closed
+      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+  validations:
+    - message: a promise to the grid counts on slowing this CronJob's run, so wait until that is over
+      expression: >-
+        object.spec.concurrencyPolicy != 'Replace' || oldObject.spec.concurrencyPolicy == 'Replace'
+        || size(oldObject.?status.?active.orValue([])) == 0
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: wattlease-cron}
+spec:
+  policyName: wattlease-cron
+  validationActions: [Deny]
+  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
+---
 # A pod that already waits for a node cannot be gated. The adapter lists it in the same ConfigMap,
 # by the start of its uid, and the scheduler may not bind it to a node until it is off that list.
 apiVersion: admissionregistration.k8s.io/v1

@@ -50,10 +50,13 @@ class KubeWorld:
             node = {"metadata": metadata, "status": {"allocatable": {"cpu": "64"}}}
             self.nodes[name] = msgspec.convert(node, KubeNode)
         table = {"namespaces": {"batch": {}, "mpi": {"least_run": 0.5}}}
-        site = replace(site_with({}, ramp_mw_per_s), sections={"kubernetes": table})
+        self.site = replace(site_with({}, ramp_mw_per_s), sections={"kubernetes": table})
         self.cluster = GatedCluster(self)
         self.cluster.most_servers = 1000
-        settings = kubernetes_settings(site)
+        self.restart()
+
+    def restart(self):
+        site, settings = self.site, kubernetes_settings(self.site)
         self.adapter = KubernetesAdapter("only", site, settings, self, self.cluster, self._log)
 
     def _log(self, event, **fields):

@@ -223,6 +223,18 @@ def test_a_new_pods_own_deadline_is_lengthened_for_caps(rig):
     assert has_bare_deadline(made(60, "--namespace=default"))
 
 
+def test_while_the_gate_is_closed_no_cronjob_may_begin_to_replace_a_run(rig):
+    cron = "cron", "--image=none", "--schedule=0 0 29 2 *"
+    kubectl("create", "cronjob", *cron)
+    run = json.loads(kubectl("create", "job", "run", "--from=cronjob/cron", "-ojson"))["metadata"]
+    edit = "patch", "cronjob/cron", '-p{"spec":{"concurrencyPolicy":"Replace"}}'
+    status = {"status": {"active": [{key: run[key] for key in ("name", "namespace", "uid")}]}}
+    kubectl("patch", "cronjob/cron", "--subresource=status", f"-p{json.dumps(status)}")
+    assert refusal(*edit) is None
+    rig.close_gate()
+    assert "a promise" in eventually(lambda: refusal(*edit))
+
+
 def test_a_pod_with_endless_tries_to_start_can_be_made(rig):
     rig.until(lambda: grace_of_a_new_pod(30)[1])
     probe = {"tcpSocket": {"port": 80}, "failureThreshold": 2**31 - 1}

@@ -169,6 +169,15 @@ def test_such_a_pod_of_another_namespace_takes_no_node_that_a_promise_needs():
     assert world.specs()["g1"].full_speed and world.cluster.questions[-1].full_speed
 
 
+def test_a_new_adapter_takes_no_needed_node_for_a_deadline_from_before_the_policy():
+    world = full_world()
+    world.arm_reserve()
+    world.add("old", "g1", spec={"activeDeadlineSeconds": 60})
+    world.restart()
+    world.run(10)
+    assert world.specs()["g1"].pause == "slice" and world.cluster.questions[-1].full_speed
+
+
 def test_a_job_of_another_namespace_is_lent_time_since_its_node_may_be_capped():
     world = KubeWorld()
     job = {"metadata": {"uid": "x", "name": "x"}, "spec": {"activeDeadlineSeconds": 100}}

@@ -136,6 +136,8 @@ class NodeTenants:
         self._starting_since: dict[str, float] = {}
         self._willing: set[str] = set()
         """The pods that their nodes would slice unless they are told not to."""
+        self._from_before: set[str] | None = None
+        """The gangs that were running at our first pass, with deadlines that no policy had seen."""
 
     def parts(
         self,
@@ -151,6 +153,11 @@ class NodeTenants:
         The nodes in `kept` are thawed only for such a gang that has opted in, and so had a grant.
         """
         self._note_starting(placed, now)
+        if self._from_before is None:
+            begun = (facts for facts in placed if facts.has_begun)
+            self._from_before = {x.gang for x in begun if pods.has_bare_deadline(x.pod)}
+        elif self._from_before:
+            self._from_before &= {facts.gang for facts in placed}
         sliced = {x: it.spec for it in registered if it.spec.pause == "slice" for x in it.servers}
         freed = {x for it in registered if it.spec.full_speed for x in it.servers}
         self._willing = {x.pod.metadata.uid for x in placed if x.objection is None}
@@ -163,7 +170,8 @@ class NodeTenants:
                 continue  # A stop that was measured now would show nothing. Its grant covers it.
             shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
             team = "" if facts.system else facts.pod.metadata.namespace
-            full_speed = gang in hurried and (facts.opted_in or node not in kept or node in freed)
+            was_granted = facts.opted_in and gang not in self._from_before
+            full_speed = gang in hurried and (was_granted or node not in kept or node in freed)
             terms = facts.rule, weight, sliceable, full_speed, team
             tenants.append(Tenant(uid, gang, shares, *terms))
         return self._shared.parts(tenants, {x: spec for x, spec in sliced.items() if x in kept})
