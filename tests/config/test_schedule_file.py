@@ -95,6 +95,7 @@ def test_a_column_that_could_change_a_rows_meaning_is_not_ignored(heading):
     [
         (f"{SPAN},6,000,", "quote a number"),
         ("2030-07-21 5:00 PM,5:30,6,", "AM or PM"),
+        ("2030-07-21 2:00,4:00 PM,6,", "AM or PM"),
         ("2030-07-21 12:30,1:00,6,", "give its date"),
     ],
 )

@@ -16,8 +16,8 @@ DAY = timedelta(days=1)
 
 @pytest.fixture
 def read(tmp_path):
-    def read(header, row, **terms):
-        (path := tmp_path / "meter.csv").write_text("\n".join([header, *map(row, SLOTS)]))
+    def read(header, row, count=None, **terms):
+        (path := tmp_path / "meter.csv").write_text("\n".join([header, *map(row, SLOTS[:count])]))
         series = read_meter([path], Contract("Europe/Oslo", meter=MeterTerms(**terms)))
         return {start_s: reading.mean_mw for start_s, reading in series.by_start_s.items()}
 
@@ -48,6 +48,8 @@ def test_two_dates_that_differ_need_the_contract_to_choose(read, header, row):
             "Start Date,End Date,Start Time,End Time,kW",
             lambda x: f"{x.start:%F},{x.end:%F},{x.start:%H:%M},{x.end:%H:%M},{x.kw}",
         ),
+        ("Date,From,Date,To,kW", lambda x: f"{x.start:%F,%H:%M},{x.end:%F,%H:%M},{x.kw}"),
+        ("Start,kW,Meter Power Factor", lambda x: f"{plain(x)},0.98"),
         ("Date,Billed,Start,kW", lambda x: f"{x.start:%F,2026-04-09,%H:%M},{x.kw}"),
         ("Period,kW", lambda x: f"{x.start:%F %H:%M}-{x.end:%H:%M},{x.kw}"),
         ("Date,Period,kW", lambda x: f"{x.start:%F,%I:%M %p}-{x.end:%I:%M %p},{x.kw}"),
@@ -88,3 +90,14 @@ def test_these_are_refused_with_their_cause(read, header, row, terms, says):
 def test_nines_far_under_the_load_are_a_missing_reading(read):
     got = read("Start,kW", lambda x: f"{x.start:%F %H:%M},{9999 if x is SLOTS[5] else x.kw}")
     assert got == RIGHT | {int(SLOTS[5].utc.timestamp()): None}
+
+
+def test_a_reading_that_only_begins_with_nines_is_true(read):
+    got = read("Start,kW", lambda x: f"{x.start:%F %H:%M},{9999.4 if x is SLOTS[5] else x.kw}")
+    assert got[int(SLOTS[5].utc.timestamp())] == pytest.approx(9.9994)
+
+
+def test_a_file_of_one_day_keeps_its_own_date(read):
+    header = "Start Date,Start Time,End Date,End Time,kW"
+    got = read(header, lambda x: f"{x.start:%F,%H:%M},{x.end:%F,%H:%M},{x.kw}", count=24)
+    assert got == dict(list(RIGHT.items())[:24])

@@ -164,3 +164,8 @@ def test_a_job_that_two_joined_exports_list_counts_once_and_ends(read):
 def test_a_history_that_would_overstate_the_firm_power_is_refused(read, text, says):
     with pytest.raises(ValueError, match=says):
         read(text, site=f'{SITE}\n[slurm.qos.hasty]\npause = "never"\n')
+
+
+def test_counted_tasks_of_one_id_that_end_apart_are_separate_jobs(read):
+    tasks = "".join(f"1,{START_S},{START_S + for_s},1\n" for for_s in (5, 6, 7))
+    assert len(read(f"JobID,Start,End,servers\n{tasks}").start_s) == 3

@@ -168,6 +168,8 @@ def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, d
         raise ValueError("the start has a time zone or an offset, so give the end one too")
     if _has_half(cells["start"]) and re.fullmatch(r"([1-9]|1[0-2]):[\d:]+", cells["end"]):
         raise ValueError("the start has AM or PM, so give the end one too")
+    if cells["end"].upper().endswith("PM") and re.search(r"(^| )[1-9]:[\d:]+$", cells["start"]):
+        raise ValueError("the end has AM or PM, so give the start one too")
     return start.astimezone(UTC), _end(cells["end"], zone, start).astimezone(UTC)
 
 

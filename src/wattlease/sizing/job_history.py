@@ -106,7 +106,12 @@ def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
     rows: dict[tuple[str, float, str | int], int] = {}
     for job in jobs:
         row = rows.setdefault((job.id, job.start_s, job.servers), len(ends_s))
-        if job.id and row < len(ends_s):
+        # Tasks with one id that only count their servers are told apart by their ends alone.
+        if (
+            job.id
+            and row < len(ends_s)
+            and (isinstance(job.servers, str) or len({ends_s[row], job.end_s} - {inf}) < 2)
+        ):
             ends_s[row] = max({ends_s[row], job.end_s} - {inf}, default=inf)
             continue
         numbers.extend((job.submit_s, job.start_s, job.cpus))
@@ -198,7 +203,7 @@ class _RowReader:
         """A spreadsheet may write job 12 as `12.0`, but not below a row for job 12."""
         job, _, step = id.partition(".")
         if not (step and id[0].isdigit()):
-            self._last_job = id
+            self._last_job = id or self._last_job
             return False
         return by_sacct or job == self._last_job
 

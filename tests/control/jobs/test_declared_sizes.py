@@ -29,6 +29,17 @@ def test_a_save_that_never_ends_does_not_stop_the_others():
     assert live.ask(api.GetJob("other")).action == "saving"
 
 
+def test_saves_that_really_are_long_do_not_pile_up():
+    live = site_with(checkpoint_gb=HUGE_GB)
+    names = "huge", "second", "third"
+    for name in names[1:]:
+        live.submit(name, checkpoint="api", pause="freeze", checkpoint_gb=HUGE_GB)
+    live.wait(15)
+    for name in names:
+        saved(live, name, 45)
+    assert [live.ask(api.GetJob(name)).action for name in names].count("saving") == 2
+
+
 def test_a_restore_that_is_over_does_not_keep_the_others_waiting():
     live = site_with(checkpoint_gb=1)
     assert saved(live, "huge") and saved(live, "other")

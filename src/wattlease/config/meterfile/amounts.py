@@ -20,7 +20,7 @@ _PER_UNIT = re.compile(r"(?:/|(?<![^\W_])(?:per|pro|par))[ _]?[km]?wh?(?![^\W\d_
 """A price or a rate, such as `EUR/MWh`."""
 _UNIT_WORDS = {"unit", "units", "uom", "einheit", "unité", "enhet", "eenheid", "unidad"}
 _MULTIPLIER_WORDS = {"multiplier", "constant", "wandlerfaktor"}
-_FACTORS_OF = {"scale", "scaling", "meter", "multiplication"}
+_FACTOR = re.compile(r"(?:scale|scaling|meter|multiplication)[ _]?factor", re.IGNORECASE)
 _READING_WORDS = {"usage", "consumption", "value", "quantity", "energy", "demand", "load", "power"}
 _OTHER_WORDS = {
     *(
@@ -142,8 +142,7 @@ def multiplier(sheet: MeterSheet, terms: MeterTerms) -> float:
     ]
     for line, cells in (*sheet.notes, *columns):
         text = " ".join(cells).strip()
-        words = words_of(text)
-        named = words & _MULTIPLIER_WORDS or ("factor" in words and words & _FACTORS_OF)
+        named = words_of(text) & _MULTIPLIER_WORDS or _FACTOR.search(text)
         if named and not re.search(r"[ :=]1([.,]0{1,2})?$", text):
             setting = "multiplier = 1 if the readings include it, and otherwise to its value"
             raise MeterFileError(f"it says {text[:60]!r}", line, setting)

@@ -2,7 +2,7 @@
 
 from wattlease.config.contract_file import MeterTerms
 from wattlease.config.meterfile.cells import stamp_of
-from wattlease.config.meterfile.edges import START_WORDS
+from wattlease.config.meterfile.edges import END_WORDS, START_WORDS
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.meterfile.sheet import MeterSheet, words_of
 
@@ -17,9 +17,12 @@ def date_place(sheet: MeterSheet, terms: MeterTerms, time_place: int | None = No
         return sheet.place_of(terms.date_column)
     dated = (at for at in range(len(sheet.headings)) if _day(sheet.first_cell(at)))
     days = {at: tuple(_day(cells[at]) for _, cells in sheet.rows) for at in dated}
-    places = [at for at in days if len(set(days[at])) > 1] or list(days) or [sheet.date_place]
-    if len(named := [at for at in places if _goes_with(sheet, at, time_place)]) == 1:
+    if len(named := [at for at in days if _goes_with(sheet, at, time_place)]) == 1:
         return named[0]
+    first, *others = [at for at in days if not _is_of_ends(sheet, at, time_place)] or [
+        sheet.date_place
+    ]
+    places = [first, *(at for at in others if len(set(days[at])) > 1)]
     if len({days.get(at) for at in places}) > 1:
         cause = f"any of {sheet.listed(places)} could be the readings' date"
         raise MeterFileError(cause, sheet.header_line, 'date_column = "HEADING"')
@@ -28,6 +31,14 @@ def date_place(sheet: MeterSheet, terms: MeterTerms, time_place: int | None = No
 
 def _day(cell: str) -> str:
     return stamp.day if (stamp := stamp_of(cell)) else ""
+
+
+def _is_of_ends(sheet: MeterSheet, place: int, time_place: int | None) -> bool:
+    """Whether it dates the intervals' ends, where their starts are what is read."""
+    if time_place is not None and words_of(sheet.headings[time_place]) & END_WORDS:
+        return False
+    is_between = time_place is not None and time_place < place  # As in Date,From,Date,To.
+    return bool(words_of(" ".join(sheet.headings[place : place + 1 + is_between])) & END_WORDS)
 
 
 def _goes_with(sheet: MeterSheet, place: int, time_place: int | None) -> bool:

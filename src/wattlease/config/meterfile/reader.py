@@ -137,6 +137,8 @@ def _markers(values: set[float]) -> set[float]:
     """Those that are written for a missing reading: all nines, and far from every other value."""
     nines = {x for x in values if re.fullmatch("9{3,}", str(int(abs(x))))}
     others = (values - nines) or values
+    # A site may well be held down to 999.4, so under its load only 999, 999.9 and the like count.
+    nines -= {x for x in nines if 0 < x < max(others) and not re.fullmatch(r"9+\.(0|9+)", str(x))}
     return {x for x in nines if not any(1 / FAR <= other / x <= FAR for other in others)}
 
 

@@ -54,7 +54,8 @@ def stamped_series(sheet: MeterSheet, reading_place: int, terms: MeterTerms) -> 
     at_ends = _edge(sheet, columns, stamps, terms) == "end"
     cells = _with_days_closed(cells) if at_ends else cells
     step = _step(cells)
-    _check_dates_follow(cells, step)
+    if dates_place != columns.place:
+        _check_dates_follow(cells, step)
     slips = _slips_of_ends(sheet, columns, stamps, step)
     _check_ends(slips, step)
     heading = sheet.joined(sorted({dates_place, columns.place}))

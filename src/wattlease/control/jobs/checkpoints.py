@@ -172,11 +172,10 @@ class Checkpoints:
     def _flying(self, now: LeaseTime) -> list[Attempt]:
         """A job that tries to leave again after a failure holds up no other."""
         attempts = [x for x in self.attempts.values() if not (x.hold and self.setback(x.job))]
-        return [
-            x
-            for x in attempts
-            if now - x.began < min(SLOW_S + self._transfer_s(x.job), LONGEST_TURN_S)
-        ]
+        return [x for x in attempts if now < min(self._due_by(x), x.began + LONGEST_TURN_S)]
+
+    def _due_by(self, attempt: Attempt) -> LeaseTime:
+        return attempt.began + SLOW_S + self._transfer_s(attempt.job)
 
     def resting(self, now: LeaseTime) -> Mask:
         """The servers whose job's last attempt failed a moment ago."""
@@ -341,6 +340,13 @@ class Checkpoints:
         inherited = rehearsing[heads] & (overdue_s[heads] > now - self.server_table.since)
         lots = self._lots[heads] * inherited
         heads = heads[np.lexsort((-overdue_s[heads], -lots, ~rehearsing[heads], ~requested[heads]))]
+        if (
+            sum(x.began + LONGEST_TURN_S < now < self._due_by(x) for x in self.attempts.values())
+            > 1
+        ):
+            # They may really be that large, and more like them would only make all time out.
+            sizes_gb = snapshot.allocations.checkpoint_gb[heads]
+            heads = heads[SLOW_S + transfer_s(sizes_gb, self.inventory.site) <= LONGEST_TURN_S]
         flying = self._flying(now)
         room_gb = ROUTINE_S * self.inventory.site.storage_gb_per_s
         room_gb -= sum(attempt.job.spec.checkpoint_gb for attempt in flying)
