@@ -46,7 +46,7 @@ On the demo's site with real daemons, an hour's reserve is now offered 106 kW wh
 
 ## A reserve that is called again as it returns
 
-This is still open, with an expected failure in `tests/known/test_reserve_called_as_it_returns.py`. A firing owes its drop from the mean of the last 10 s.
+It now [reads `recovering`](bugs/reserve-armed-before-its-load-is-back.md) meanwhile. A firing owes its drop from the mean of the last 10 s.
 Call it again just after each release, and each baseline is the last target, so any site reaches its floor after a few calls. No room that admission keeps can prevent that.
 
 | option | against it |

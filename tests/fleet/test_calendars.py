@@ -1,8 +1,11 @@
 """A site's seconds prove something only if the fleet has checked the calendar that timed them."""
 
+from math import inf
+
 import pytest
 
 from tests.fleet.live import LiveFleet
+from wattlease.control.power import commitments
 from wattlease.model import api
 
 
@@ -34,12 +37,24 @@ def fail_over(fleet, ahead_s):
     fleet.set_calendars(0, ahead_s)
 
 
-def miss_by_being_behind(fleet, change):
+def share_of_target_after(fleet, change, ahead_s):
     fleet.wait(17)
-    change(fleet, -30)
+    change(fleet, ahead_s)
     fleet.wait(100)
     answer = fleet.answer
-    assert fleet.power_mw(answer.due, answer.end).mean() > 1.03 * answer.target_mw
+    return fleet.power_mw(answer.due, answer.end).mean() / answer.target_mw
+
+
+def miss_by_being_behind(fleet, change):
+    """A leader that sees the step would keep its hold on time, so here none does."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(commitments, "CALENDAR_STEP_S", inf)
+        assert share_of_target_after(fleet, change, -30) > 1.03
+
+
+@pytest.mark.parametrize("ahead_s", [-30, 30])
+def test_a_hold_is_kept_on_time_though_its_sites_calendar_steps(fleet, ahead_s):
+    assert share_of_target_after(fleet, step, ahead_s) <= 1
 
 
 def verdict_once_healed(fleet):

@@ -56,15 +56,6 @@ def _resumes_s(load: Load, by_server_s: Floats, rows: Ints) -> Floats:
     return _totals((each_s * ~tall)[rows]) + waits * np.maximum(each_s[tall], RELEASE_TURN_S).sum()
 
 
-def _unsaved_gb(snapshot: SiteSnapshot, load: Load) -> float:
-    """The room that first checkpoints, in any hall, may take before jobs are parked."""
-    heads = load.units.heads
-    saved = snapshot.has_job[heads] & (snapshot.allocations.saved_s[heads] > -np.inf)
-    saves = load.movable[heads] | (snapshot.allocations.checkpoint_due[heads] < np.inf)
-    to_save = load.busy[heads] & saves & ~load.leaving[heads] & ~saved
-    return float(load.checkpoint_gb[heads[to_save]].sum(dtype=float))
-
-
 class Parking:
     """Element `k` of each array is for the first `k` jobs parked, and every empty server off."""
 
@@ -123,7 +114,7 @@ class Parking:
         self._rising_w = -self.power_w
         # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
         sizes_gb = np.maximum(load.checkpoint_gb, LEAST_GB * ~load.leaving)
-        with_room = fitting(sizes_gb[self.heads], rates.room_gb - _unsaved_gb(snapshot, load))
+        with_room = fitting(sizes_gb[self.heads], rates.room_gb)
         self.sure = sure = min(with_room, int((~load.saves_fail[self.heads]).sum()))
         self.power_w[sure:] = self.power_w[sure]
         rise_s = units.sum(inventory.checkpoint_w) / rates.ramp_w_per_s

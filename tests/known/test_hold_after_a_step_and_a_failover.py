@@ -1,0 +1,16 @@
+import pytest
+
+from tests.fleet.live import LiveFleet
+from tests.fleet.test_calendars import fail_over, share_of_target_after
+from tests.known.marks import known, setting_up
+
+pytestmark = [pytest.mark.full, pytest.mark.virtual]
+
+
+@known("only the leader that saw the step knows of it")
+def test_a_hold_is_kept_on_time_though_its_site_is_cut_off_steps_its_calendar_and_fails_over():
+    with setting_up():
+        fleet = LiveFleet()
+        fleet.answer = fleet.accepted(drop_mw=0.04, notice_s=25)
+        fleet.cut(0)
+    assert share_of_target_after(fleet, fail_over, -30) <= 1
