@@ -12,6 +12,9 @@ ALLOWED_FACTOR = 1.03
 """Power may be this many times an event's target."""
 SILENT_SHARE = 0.05
 """The fault budget: this share of all servers may be cut off."""
+LEAD_S = 14.1
+"""The leader begins to shed at most this long before a deadline, by default."""
+LEAST_RETURN_S = 60.0
 
 
 SHARE_PREFIX = "fleet:"
@@ -37,6 +40,16 @@ def self_cap_s(timing: Timing, ratings: Ratings) -> float:
     return timing.lease_s + timing.guard_s + cap_check_s(ratings) + ratings.cap_settle_s
 
 
+def stuck_pause_s(timing: Timing, ratings: Ratings) -> float:
+    """From a lease's end: the guard's wait, and three cap commands that are seen to fail."""
+    return timing.guard_s + 3 * cap_check_s(ratings)
+
+
+def lead_s(timing: Timing, ratings: Ratings) -> float:
+    """Four failovers, the orders' trip, and the time for servers that get none to cap."""
+    return 4 * failover_s(timing) + timing.reach_s + self_cap_s(timing, ratings)
+
+
 def longest_grace_s(site: Site) -> float:
     """The whole minutes in which 70% of `ramp_mw_per_min` takes it from its peak to safe caps."""
     if site.ramp_mw_per_min is None:
@@ -44,6 +57,17 @@ def longest_grace_s(site: Site) -> float:
     kinds = (site.type_named[server.type] for server in site.servers)
     fall_mw = sum(kind.peak_w - safe_cap_w(kind) for kind in kinds) / 1e6
     return 60.0 * ceil(fall_mw / (0.7 * site.ramp_mw_per_min))
+
+
+def shortest_lease_s(site: Site) -> float:
+    return site.timing.lease_s - site.timing.renew_s
+
+
+def return_s(site: Site) -> float:
+    """From a release until every job can be back at full power, with a whole baseline of that."""
+    kinds = (site.type_named[server.type] for server in site.servers)
+    all_mw = sum(kind.peak_w - kind.idle_w for kind in kinds) / 1e6
+    return max(all_mw / site.ramp_mw_per_s + 10, LEAST_RETURN_S)
 
 
 def failover_s(timing: Timing) -> float:
