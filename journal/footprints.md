@@ -55,4 +55,4 @@ Call it again just after each release, and each baseline is the last target, so 
 | Count the second firing from the first one's baseline | The grid's own meter would not show that drop, and the verdict would say `kept` |
 | Refuse calls until the load is back | The grid would get nothing where it now gets all that there is |
 
-So the firing gives what it can and reads `short`. A real contract states a time to recover, and a reserve's terms have no place for one yet.
+So the firing gives what it can and reads `short`. A real contract states a time to recover, and the acceptance gives ours as `recovery_s`.

@@ -6,8 +6,8 @@
 
 **Fix.** An event that is over, cancelled or eased keeps a footprint while the log has it open, and for one baseline more. Its depth is no more than its scope is seen to lack, so it shrinks as the load returns.
 
-**Left.** A standing limit that is cancelled keeps no such footprint.
+A standing limit that ends or is cancelled had the same gap, and gets the same footprint. **Left:** a new leader does not know of that one.
 
 **Cost.** Beside a reserve, offers are smaller during a return.
 
-**Test.** The first test of `tests/control/events/test_reserves_beside_halls.py`.
+**Test.** The first and the last test of `tests/control/events/test_reserves_beside_halls.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** The last test of `tests/control/events/test_reserves_beside_halls.py`.
+**Test.** `test_a_halls_limit_that_has_sunk_the_baseline_is_not_taken_off_it_again`.

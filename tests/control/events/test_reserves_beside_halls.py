@@ -77,3 +77,16 @@ def test_a_halls_limit_that_has_sunk_the_baseline_is_not_taken_off_it_again():
     live.wait(30)
     assert live.ask(api.GetReserve("r")).left_mw == mw
     assert_delivers(live, "r")
+
+
+def test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back():
+    live = LiveSite(12, layout={"halls": 3, "ramp_mw_per_min": 0.03})
+    terms = StandingLimitRequest("feed", 0.011, 10, hall="0")
+    assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
+    take_offer(live, "r", 0.95, deadline_s=2.5)
+    live.ask(api.SetLimit("feed", 1, 0.011))
+    live.wait(25)
+    live.ask(api.CancelStandingLimit("feed"))
+    live.wait(1)
+    refused = live.event("e", 8, 60, hall="1", drop_mw=0.01)
+    assert refused.result == "refused" and "reserve 'r'" in refused.reason

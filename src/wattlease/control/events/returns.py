@@ -1,5 +1,7 @@
 """Targets that are over, though their load is not yet back, and so is still lacking to reserves."""
 
+from dataclasses import replace
+
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.limits import BASELINE_S, Limit
 from wattlease.control.metering.history import History
@@ -13,14 +15,19 @@ from wattlease.model.timing import LeaseTime
 
 
 class Returns:
-    """An event stays open in the log until its power is back, so every leader knows of these."""
+    """An event stays open in the log until its power is back, so every leader knows of it.
+
+    Only the leader under which a standing limit ends knows of that.
+    """
 
     def __init__(self, ledger: Ledger, history: History, commitments: Commitments) -> None:
         self._ledger, self._history, self._commitments = ledger, history, commitments
         self._version = -1
         self._ended: dict[str, Limit] = {}
         self._known: dict[str, tuple[Returning, LeaseTime]] = {}
-        """By event, with the last time at which it was open."""
+        """By title, with the last time at which its power was not back."""
+        self._bands: dict[str, Limit] = {}
+        """The standing limits, and those that have ended since their halls were last free."""
 
     def at(self, snapshot: SiteSnapshot) -> tuple[Returning, ...]:
         now, events = snapshot.now, self._ledger.open_events
@@ -28,15 +35,26 @@ class Returns:
             self._version = self._commitments.version
             ended = (self._last_ended(event, snapshot) for event in events.values())
             self._ended = {limit.id: limit for limit in ended if limit}
-        for name in (name for name in self._ended if name in events):
-            limit, (before, _) = self._ended[name], self._known.get(name, (None, LONG_AGO))
+        over = [(x, bool(events[x.id].departures)) for x in self._ended.values() if x.id in events]
+        for limit, has_parked in (*over, *((x, False) for x in self._ended_bands(now))):
+            before, _ = self._known.get(limit.title, (None, LONG_AGO))
             back_to_w = self._lowest_lately_w(limit, snapshot)
             if before and abs(before.limit.end - limit.end) < 1:
                 # Whatever lowers its scope again has a footprint of its own.
                 back_to_w = max(back_to_w, before.back_to_w)
-            self._known[name] = Returning(limit, back_to_w, bool(events[name].departures)), now
+            self._known[limit.title] = Returning(limit, back_to_w, has_parked), now
         self._known = {x: its for x, its in self._known.items() if now < its[1] + BASELINE_S}
         return tuple(returning for returning, _ in self._known.values())
+
+    def _ended_bands(self, now: LeaseTime) -> list[Limit]:
+        live = {x.id: x.limit for x in self._commitments.standby.bands if x.limit.start < now}
+        ended = {
+            name: replace(limit, end=min(limit.end, now))
+            for name, limit in self._bands.items()
+            if name not in live and not self._history.is_free[limit.scope]
+        }
+        self._bands = live | ended
+        return list(ended.values())
 
     def _last_ended(self, event: EventRecord, snapshot: SiteSnapshot) -> Limit | None:
         """Its deepest target, if it has been eased, cancelled or run to its end."""
