@@ -28,3 +28,5 @@ The adapter sees `by_plan` on such a limit, and so knows that it must end it, ev
 ## Acknowledging
 
 The broker sends only 20 messages that are not acknowledged. So a feed that is not booked counts as logged, or it would stop every other. While messages wait for the log, the broker may be building a backlog, so the adapter then raises nothing until it has caught up again.
+
+The first form of this had a deadlock. A raise that had failed in an outage held back its acknowledgement until it was taken, and was not sent again until the adapter had caught up. A raise that waits is now in the plan, and that counts as logged.

@@ -11,7 +11,7 @@ from tests.adapters.dsx.bus import STATUSES, Sender, target
 from tests.adapters.limit_fakes import LimitCluster, Lines, certify, running, site_with, until
 from wattlease.adapters.common.limit_link import LimitLink
 from wattlease.adapters.dsx.adapter import DsxAdapter
-from wattlease.adapters.dsx.broker import BrokerSession
+from wattlease.adapters.dsx.broker import KEEP_ALIVE_S, BrokerSession
 from wattlease.adapters.dsx.settings import read
 from wattlease.adapters.dsx.signing import FlexKeys
 from wattlease.api.errors import ApiError
@@ -140,3 +140,16 @@ def test_the_broker_keeps_an_order_until_the_log_has_it(tmp_path):
         cluster.error = None
         with adapter(sender, cluster, Lines(), state="empty"):
             until(lambda: cluster.taken == [25])
+
+
+def test_a_raise_that_waited_out_a_long_outage_of_the_cluster_is_taken_after_it(tmp_path):
+    sender, cluster, lines = Sender(tmp_path), LimitCluster(), Lines()
+    with sender.broker(), sender.connected() as publish, adapter(sender, cluster, lines):
+        until(lambda: cluster.check_ins > 1)
+        publish(sender.command(target(25)))
+        until(lambda: cluster.taken == [25])
+        cluster.error = ApiError("unavailable", "no leader")
+        publish(sender.command(target(30)))
+        time.sleep(KEEP_ALIVE_S + 2)
+        cluster.error = None
+        until(lambda: cluster.taken == [25, 30])

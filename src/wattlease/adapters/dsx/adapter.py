@@ -122,7 +122,7 @@ class DsxAdapter:
             self.log.rarely("limit_not_taken", id=id, why=error.message)
         else:
             # A feed that is not booked has nothing to log, and must hold up no other.
-            if self.link.has_answered and not (reading and tag in self._untaken):
+            if self.link.has_answered:
                 self._logged[tag] = received
 
     async def _send_limit(self, tag: str, reading: LimitReading) -> None:
@@ -149,8 +149,9 @@ class DsxAdapter:
         sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
         self._untaken.add(tag)
         receipt = await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
-        if receipt.latest.number == limit.number:
-            self._untaken.discard(tag)
+        if receipt.latest.number != limit.number:
+            raise ApiError("conflict", "another sender's limit has a higher number")
+        self._untaken.discard(tag)
 
     def _compared_with(self, tag: str, reading: LimitReading) -> FeedTimeline:
         """If our file is lost or old, the cluster has a limit that is newer than all in it.
