@@ -1,8 +1,10 @@
 """`control off` and `maintenance start` do not return while the leader still holds a job down."""
 
+from types import SimpleNamespace
+
 from tests.control.live import LiveSite
 from tests.control.test_switching import switch, without_controllers
-from wattlease.cli.control import _is_let_go
+from wattlease.cli.control import _is_done, _is_let_go
 from wattlease.cli.switching_text import control_line, maintenance_line
 from wattlease.model import api
 
@@ -34,3 +36,14 @@ def test_maintenance_waits_for_the_jobs_that_a_measurement_has_slowed():
         live.wait(0.05)
     without_controllers(live, 10)
     assert "can be stopped" in said and live.power_mw() > 0.007
+
+
+def test_control_off_waits_only_for_the_silent_servers_of_its_own_place():
+    live = LiveSite(4, changeable=True, jobs=())
+    silent, *_, other = live.cluster.site.servers
+    live.cluster.network.cut[silent.name] += 1
+    assert switch(live, on=False).applied
+    live.wait(10)
+    client = SimpleNamespace(nodes=lambda **given: live.ask(api.ListNodes(**given)))
+    assert _is_done(client, other.hall, other.rack, live.status())
+    assert not _is_done(client, silent.hall, silent.rack, live.status())

@@ -92,3 +92,4 @@ def test_a_server_is_not_released_while_a_live_cluster_counts_on_its_cap(site):
     site.client.set_control(SetControl(False))
     wait_for(lambda: second.read().shadow and not second.committed)
     assert "is released" in release("n1", code=0)
+    assert not first.read().shadow and "is released" in release("n0", code=0)

@@ -1,6 +1,7 @@
 """`wattlease control`."""
 
 import sys
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -12,6 +13,7 @@ from wattlease.cli.terminal import Exit, fail, print_text
 from wattlease.cli.waiting import AGAIN, ANSWER_S, CHANGE_S, await_status
 
 if TYPE_CHECKING:
+    from wattlease.client.blocking import Client
     from wattlease.model.switching import ControlChange
     from wattlease.model.views import Status
 
@@ -56,7 +58,26 @@ def off(
         while not change.applied:  # More may be promised while the operator reads.
             change = client.set_control(SetControl(False, hall, rack, _confirmed(change)))
             print_text(render_breaks(change))
-        await_status(client, _is_let_go, control_line, _patience_s)
+        await_status(client, partial(_is_done, client, hall, rack), control_line, _patience_s)
+
+
+def _is_done(client: "Client", hall: str | None, rack: str | None, status: "Status") -> bool:
+    """Silent servers elsewhere are no part of this change."""
+    if (hall or rack) and status.control and status.control.silent and not status.control.ramping:
+        return not _any_silent(client, hall, rack)
+    return _is_let_go(status)
+
+
+def _any_silent(client: "Client", hall: str | None, rack: str | None) -> bool:
+    from wattlease.model.names import composed
+
+    offset = 0
+    while nodes := client.nodes(hall=hall, state="silent", offset=offset).items:
+        here = (x for x in nodes if rack is None or composed(x.rack) == composed(rack))
+        if any(node.service != "dead" for node in here):
+            return True
+        offset += len(nodes)
+    return False
 
 
 def _is_let_go(status: "Status") -> bool:

@@ -1,4 +1,4 @@
-"""Asking, with no agent, whether a live cluster still has this server."""
+"""Asking, with no agent, whether a live cluster still counts on this server."""
 
 import select
 from collections import Counter
@@ -13,8 +13,8 @@ from wattlease.transport.datagrams import DatagramQueue, Endpoint, agent_codec
 TRIES, TRY_S = 10, 0.2
 
 
-def is_served(keys: Keyring, relays: tuple[str, str], places: set[Relay]) -> bool:
-    """Whether a relay has this server in its roster. `places` are where the two may be.
+def is_counted(keys: Keyring, relays: tuple[str, str], places: set[Relay]) -> bool | None:
+    """False if it is in shadow, and None if no relay answers. `places` are where they may be.
 
     The report quotes no lease, so a relay only challenges it, and tells its leader nothing.
     """
@@ -32,6 +32,6 @@ def is_served(keys: Keyring, relays: tuple[str, str], places: set[Relay]) -> boo
             queue.flush()
             if select.select([bound], [], [], TRY_S)[0]:
                 endpoint.drain(lambda _peer, lease, _source: answers.append(lease), TRIES)
-            if any(lease.session == session for lease in answers):
-                return True
-    return False
+            if ours := [lease.assignment for lease in answers if lease.session == session]:
+                return not any(told and told.shadow for told in ours)
+    return None

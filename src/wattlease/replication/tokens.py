@@ -28,13 +28,16 @@ class TokenHandler:
         self._node = node
         self._revoking: Counter[str] = Counter()
         """Tokens whose revocation is in the log, not yet applied. Nothing of theirs may follow."""
+        self.hears_stores = True
+        """A file's token may have been revoked too. It waits only if anyone can find that out."""
 
     def check(self, caller: Caller) -> None:
         if caller.token and caller.token not in self._state.tokens:
             raise ProblemError("unauthorized", access.UNKNOWN_TOKEN)
         if caller.token in self._revoking:
             raise ProblemError("unavailable", "this token is being revoked")
-        if caller.token in self._state.doubted:
+        doubted = self._state.doubted
+        if caller.token in doubted or (caller.token and doubted and self.hears_stores):
             why = "the log was restored, and the stores have yet to say which tokens were revoked"
             raise ProblemError("unavailable", why)
 

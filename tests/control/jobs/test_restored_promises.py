@@ -7,9 +7,11 @@ from tests.control.jobs.test_roll_call import SPEC, Site
 from tests.control.jobs.test_roll_call_servers import Grown
 from tests.control.live import LiveSite
 from wattlease.model import api
+from wattlease.model.access import Identity
 from wattlease.model.api import Caller
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Workload
+from wattlease.replication.access import TokenCreated
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -206,3 +208,41 @@ def test_a_booking_makes_room_for_the_servers_that_the_backup_lacks():
     site.wait((event.due - site.world.calendar()).total_seconds() + 8)
     assert sum(site.cluster.plant.draws()) <= 70_000
     assert site.apply(grown).applied
+
+
+def test_a_revocation_during_a_roll_call_outlasts_the_next_restore():
+    live = BackedUp(2)
+    for name in "ab":
+        live.ask(api.CreateToken(name=name, role="operator", sha256=name * 64))
+    live.back_up()
+    live.cluster.network.cut[live.cluster.site.servers[0].name] += 1
+    live.restore()
+    live.ask(api.RevokeToken("b"))
+    live.wait(3)
+    assert live.status().roll_call
+    live.restore()
+    assert [token.name for token in live.ask(api.ListTokens())] == ["a"]
+
+
+def test_a_token_from_a_controllers_file_waits_for_the_stores_too():
+    site = Site()
+    site.do(api.CreateToken(name="a", role="operator", sha256="a" * 64), 0)
+    site.back_up()
+    site.cluster.network.cut.update(store.name for store in site.cluster.stores)
+    site.restore(4)
+    access, outcomes, to = site.leader.core.ledger.state.access, [], site.leader
+    access.apply(TokenCreated("b" * 64, Identity("b", "operator")), site.world.calendar(), "")
+    caller = Caller("b", "operator", "b" * 64)
+    to.call(to.life, to.core.take, api.ListTokens(), caller, outcomes.append, to.clock.read())
+    assert "which tokens were revoked" in str(site.wait(outcomes))
+
+
+def test_a_job_that_only_the_stores_know_keeps_its_team():
+    site = Site()
+    site.do(api.SubmitJob("job", SPEC, team="ml"))
+    assert site.saves("job")
+    [server] = site.job("job")["servers"]
+    site.restore(0.1)
+    site.crash(server)
+    site.world.run_for(25)
+    assert (site.job("job")["team"], site.audit().count("job found")) == ("ml", 1)

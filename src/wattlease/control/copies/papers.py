@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
 from wattlease.ledger.records import State
 from wattlease.model import packing
@@ -73,8 +74,9 @@ class Papers:
         papers: dict[int, bytes] = {}
         if answer := shelf.answer:
             shelf.answer, papers = None, self._describe(answer.wanted)
-            # Until the roll call is over, the store's inventory may be the better one.
-            if not state.roll_call and now > shelf.inventory_at + RESEND_S:
+            # In a roll call its inventory may be the better one, and to have none is evidence.
+            has_shown = self.has_shown_inventory(store) and not shelf.blank
+            if (has_shown or not state.roll_call) and now > shelf.inventory_at + RESEND_S:
                 text, checksum = self._inventory()
                 if text and checksum != answer.inventory:
                     papers[INVENTORY], shelf.inventory_at = text, now
@@ -161,6 +163,11 @@ class Papers:
         ceiling = (self._state.last_token // TOKEN_STEP + 2) * TOKEN_STEP
         names = tuple(self._shelves), tuple(self._state.access.revoked)
         paper = InventoryPaper(self._state.history, logged.number, logged.packed, ceiling, *names)
+        if self._state.roll_call:
+            if self.revoked.issuperset(paper.revoked):
+                return b"", 0
+            revoked = tuple(sorted(self.revoked.union(paper.revoked)))
+            paper = replace(self.newest, token_ceiling=self.token_ceiling, revoked=revoked)
         if self._own is None or self._own[0] != paper:
             text = msgpack.encode(paper)
             self._own = paper, text, zlib.crc32(text)

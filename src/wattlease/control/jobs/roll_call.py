@@ -262,7 +262,7 @@ class RollCaller:
         """Queue the jobs that only the stores know. True if none with a usable paper is left."""
         unknown, workloads = self._papers.unknown(), self._inventory.workload_index
         found = [
-            entries.JobFound(job, paper.id, paper.spec, paper.submitted_by)
+            entries.JobFound(job, paper.id, paper.spec, paper.submitted_by, paper.team)
             for job, paper in unknown.items()
             if paper and paper.spec.workload in {*workloads, *self._papers.former.workloads}
         ]
