@@ -7,6 +7,9 @@ back: a gang that is frozen returns in one step, and slices leave a ripple for a
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from wattlease.model.job_terms import SliceTerms
 from wattlease.model.minute_ramp import LARGEST_STEP, MINUTE_S, RISE_SHARE, USUAL_STEP, fall_w_per_s
 from wattlease.model.site import Site
 from wattlease.model.slices import LARGEST_PULSE
@@ -91,3 +94,16 @@ def tolerated_ripple_w(site: Site, room_w: float = NEVER) -> float:
 
 def most_ripple_w(site: Site, room_w: float = NEVER) -> float:
     return min(MOST_RIPPLE * largest_step_w(site), room_w)
+
+
+def as_it_was(site: Site, now: SliceTerms, then: SliceTerms) -> Site:
+    """A site that would give a job of one workload the slices that it got under earlier terms."""
+    if now == then:
+        return site
+    scale = max(now.step_w, 1.0) / max(then.step_w, 1.0)
+    return replace(
+        site,
+        ratings=replace(site.ratings, clock_error_s=then.clock_error_s),
+        ramp_mw_per_s=then.ramp_mw_per_s * scale,
+        ramp_mw_per_min=then.ramp_mw_per_min and then.ramp_mw_per_min * scale,
+    )

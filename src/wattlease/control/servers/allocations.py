@@ -6,12 +6,12 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats
+from wattlease.control.ramp_limit import as_it_was
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
 from wattlease.control.servers.phases import Phases
 from wattlease.control.servers.traits import (
     Traits,
-    as_it_was,
     can_pause_together,
     has_slices,
     traits_of,

@@ -4,10 +4,8 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from wattlease.control import ramp_limit
-from wattlease.model.job_terms import SliceTerms
 from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
 from wattlease.model.slices import pattern_of
@@ -67,19 +65,6 @@ def _least_step_w(spec: JobSpec, site: Site) -> float:
     """Its rise from a stop, even under the lowest cap."""
     workload = site.workload_named[spec.workload]
     return spec.servers * workload.least_step_w(site.type_named[workload.server_type])
-
-
-def as_it_was(site: Site, now: SliceTerms, then: SliceTerms) -> Site:
-    """A site that would give a job of one workload the slices that it got under earlier terms."""
-    if now == then:
-        return site
-    scale = max(now.step_w, 1.0) / max(then.step_w, 1.0)
-    return replace(
-        site,
-        ratings=replace(site.ratings, clock_error_s=then.clock_error_s),
-        ramp_mw_per_s=then.ramp_mw_per_s * scale,
-        ramp_mw_per_min=then.ramp_mw_per_min and then.ramp_mw_per_min * scale,
-    )
 
 
 def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
