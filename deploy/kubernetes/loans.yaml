@@ -71,6 +71,13 @@ spec:
       expression: >-
         dyn(object).spec.transformMap(key, it, key != 'activeDeadlineSeconds', it)
         == dyn(oldObject).spec.transformMap(key, it, key != 'activeDeadlineSeconds', it)
+    - message: the adapter may change nothing in a Job's metadata but its own annotations
+      expression: >-
+        object.metadata.?labels.orValue({}) == oldObject.metadata.?labels.orValue({})
+        && object.metadata.?finalizers.orValue([]) == oldObject.metadata.?finalizers.orValue([])
+        && object.metadata.?ownerReferences.orValue([]) == oldObject.metadata.?ownerReferences.orValue([])
+        && object.metadata.?annotations.orValue({}).transformMap(key, it, !key.startsWith('wattlease/'), it)
+        == oldObject.metadata.?annotations.orValue({}).transformMap(key, it, !key.startsWith('wattlease/'), it)
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_pod_whose_clock_cannot_be_put_back_is_granted_and_run_at_full_speed` and the two after it, and `test_a_new_pods_own_deadline_is_lengthened_for_caps`.
 
-**Cost.** Such a node offers nothing. A hung pod is ended later. The adapter may change any Job's deadline, and a policy keeps it from the rest of the spec.
+**Cost.** Such a node offers nothing. A hung pod is ended later. The adapter may change any Job's deadline, and a policy keeps it from the rest of the Job. The first version let a running CronJob be changed to `Replace` in an event, which took a node unasked. A closed gate now refuses that edit.

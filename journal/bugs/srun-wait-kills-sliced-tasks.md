@@ -10,4 +10,4 @@
 
 **Test.** `test_a_job_whose_srun_kills_stragglers_is_not_slowed`, on real Slurm, and `test_stragglers.py`.
 
-**Cost.** One `scontrol` call for each job, for at most 1 s of a pass. Such jobs offer nothing, and another program's `--wait=5` passes for the option.
+**Cost.** One `scontrol` call for each job, for at most 1 s of a pass. Such jobs offer nothing. The first version also took `wget --wait=2` and a program's own `-W 512` for the option, which a model tester found.

@@ -227,6 +227,8 @@ def test_while_the_gate_is_closed_no_cronjob_may_begin_to_replace_a_run(rig):
     cron = "cron", "--image=none", "--schedule=0 0 29 2 *"
     kubectl("create", "cronjob", *cron)
     run = json.loads(kubectl("create", "job", "run", "--from=cronjob/cron", "-ojson"))["metadata"]
+    loan = {"metadata": {"annotations": {"wattlease/ahead-s": "0"}}}  # To a Job that has an owner.
+    KubeApi(rig.kubeconfig).patch("/apis/batch/v1/namespaces/batch/jobs/run", loan)
     edit = "patch", "cronjob/cron", '-p{"spec":{"concurrencyPolicy":"Replace"}}'
     status = {"status": {"active": [{key: run[key] for key in ("name", "namespace", "uid")}]}}
     kubectl("patch", "cronjob/cron", "--subresource=status", f"-p{json.dumps(status)}")
@@ -248,6 +250,11 @@ def test_in_any_namespace_the_adapter_may_change_a_jobs_deadline_and_nothing_els
     api.patch(path, {"spec": {"activeDeadlineSeconds": 400}})
     with pytest.raises(KubeRefusalError, match="but its deadline"):
         api.patch(path, {"spec": {"parallelism": 9}})
+    owner = {"apiVersion": "v1", "kind": "Pod", "name": "gone", "uid": "gone"}
+    changes = {"labels": {"a": "b"}, "annotations": {"a": "b"}, "finalizers": ["a/b"]}
+    for key, change in (changes | {"ownerReferences": [owner]}).items():
+        with pytest.raises(KubeRefusalError, match="its own annotations"):
+            api.patch(path, {"metadata": {key: change}})
 
 
 def test_a_pod_that_already_waited_for_a_node_gets_one_only_with_a_grant(rig):

@@ -13,6 +13,9 @@ from wattlease.adapters.slurm.stragglers import has_wait
         "#!/bin/sh\nsrun -N2 \\\n  -W 30 train",
         'OPTIONS="--wait $PATIENCE"\nsrun $OPTIONS train',
         "export SLURM_WAIT=60",
+        "srun -n ${#hosts[@]} --wait=60 train",
+        "OPTIONS=(\n  --wait=60\n)",
+        "cd work; /usr/bin/srun -n $((2 * N)) -W30 train",
     ],
 )
 def test_a_timer_for_stragglers_is_found(script):
@@ -26,6 +29,9 @@ def test_a_timer_for_stragglers_is_found(script):
         "# srun --wait=30 x",
         "sbatch --wait next.sh",
         "ping -W 1 h",
+        "srun -l ./draw -H 512 -W 512",
+        "wget --wait=2 address",
+        "id=$(sbatch --wait $next)",
         "x --wait-for=5",
     ],
 )

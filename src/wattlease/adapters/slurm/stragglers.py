@@ -6,6 +6,7 @@ Slurm does not show that option, so it is looked for in each job's batch script.
 import re
 import time
 from collections.abc import Callable
+from itertools import takewhile
 
 from wattlease.adapters.slurm.ports import QueueEntry
 
@@ -14,18 +15,43 @@ READING_S = 1.0
 KEPT_S = 3600.0
 
 _SECONDS = r"""["']?(?!0\b)[\d$]"""
-_WAIT = re.compile(
-    rf"^[^#\n]*?(?:(?<![\w-])--wait(?:=|\s+)|\bSLURM_WAIT=|\bsrun\b[^#\n]*?\s-W\s*){_SECONDS}",
-    re.MULTILINE,
+_OPTION = re.compile(rf"(?<![\w-])(?:--wait[= ]|-W ?){_SECONDS}")
+_LONG_OPTION = re.compile(rf"(?<![\w-])--wait[= ]{_SECONDS}")
+_VARIABLE = re.compile(rf"\bSLURM_WAIT={_SECONDS}")
+_COLLECTS_OPTIONS = re.compile(r"""(?:(?:\w+ )?\w+\+?=)?["'( ]*[-$]""")
+"""Such as `OPTIONS="--label`, or a later line of the same."""
+_SRUN = re.compile(r"(?<![\w-])srun ([^;|&]*)")
+_SUBSTITUTION = re.compile(r"\$\({1,2}[^()]*\)+")
+_SWITCHES = re.compile(
+    r"-[lsuvKOQ]|--(?:exact|exclusive|kill-on-bad-exit|label|overlap|pty|unbuffered)"
 )
-"""The long option counts anywhere, since scripts often collect their options in a variable."""
-LINE_CHARS = 1000
-"""The search takes a time that grows with the square of a line's length."""
+"""The usual options of srun that the next word is no value of."""
 
 
 def has_wait(script: str) -> bool:
-    lines = script.replace("\\\n", " ").splitlines()
-    return any(_WAIT.search(line[:LINE_CHARS]) for line in lines)
+    for line in script.replace("\\\n", " ").splitlines():
+        words = takewhile(lambda word: not word.startswith("#"), line.split())
+        code = " ".join(words)
+        plain = _SUBSTITUTION.sub("$value", code)
+        commands = (*_SRUN.findall(code), *_SRUN.findall(plain))
+        if _VARIABLE.search(code) or any(_OPTION.search(_own_options(x)) for x in commands):
+            return True
+        if _COLLECTS_OPTIONS.match(plain) and _LONG_OPTION.search(plain):
+            return True
+    return False
+
+
+def _own_options(arguments: str) -> str:
+    """Those of srun's arguments that come before the program that it runs."""
+    own: list[str] = []
+    may_be_value = False
+    for word in arguments.split():
+        if not (may_be_value or word.lstrip("\"'").startswith(("-", "$"))):
+            break
+        own.append(word)
+        is_bare = re.fullmatch(r"-\w|--[\w-]+", word)
+        may_be_value = bool(is_bare) and not _SWITCHES.fullmatch(word)
+    return " ".join(own)
 
 
 class Stragglers:
