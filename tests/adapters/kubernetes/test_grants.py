@@ -11,6 +11,7 @@ from wattlease.kube.objects import BatchJob, CronJob
 
 FOUR_NODES_A_UNIT = 0.045
 """A ramp limit under which a gang on all five nodes is too large to slice."""
+BY_HAND = {"cronjob.kubernetes.io/instantiate": "manual"}
 ROUNDING = 0.05 + 1e-6
 """Of a node's unsliced share."""
 
@@ -120,10 +121,10 @@ def test_a_part_of_a_gpu_counts_as_one():
     assert Processors.of({"nvidia.com/mig-3g.40gb": "2"}).gpus == pytest.approx(6 / 7)
 
 
-def cron_run(world, policy):
+def cron_run(world, policy, **metadata):
     cron = {"metadata": {"uid": "cron"}, "spec": {"concurrencyPolicy": policy}}
     world.cron_jobs["cron"] = msgspec.convert(cron, CronJob)
-    run = {"metadata": {"uid": "run"} | owned("CronJob", "cron")}
+    run = {"metadata": {"uid": "run"} | owned("CronJob", "cron") | metadata}
     world.jobs["run"] = msgspec.convert(run, BatchJob)
     return owned("Job", "run")
 
@@ -133,6 +134,7 @@ def cron_run(world, policy):
     [
         (lambda world: cron_run(world, "Replace"), True),
         (lambda world: cron_run(world, "Forbid"), False),
+        (lambda world: cron_run(world, "Replace", annotations=BY_HAND), False),
         (lambda _: {"spec": {"activeDeadlineSeconds": 60}}, True),
         (
             lambda _: {

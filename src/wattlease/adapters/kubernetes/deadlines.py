@@ -21,6 +21,8 @@ AHEAD = f"{OUR_KEYS}ahead-s"
 """The part of its loans that is for accepted events, and that the Job has yet to lose."""
 MOST_AHEAD = 4
 """Times its own deadline. That is enough for the usual slices, however long they last."""
+STARTED_BY = "cronjob.kubernetes.io/instantiate"
+"""A CronJob does not count a run that was started by hand as active, and never replaces it."""
 LOANS_PER_PASS = 200
 RETRY_S = 30.0
 PATIENCE_S = LEAST_OVERTIME_S / 2
@@ -39,7 +41,8 @@ def unlendable_by_nature(
 ) -> set[str]:
     """The gangs that a pod's own deadline would end, or their CronJob's next run."""
     replacing = {x.metadata.uid for x in cron_jobs if x.spec.concurrency_policy == "Replace"}
-    runs = {x.metadata.uid for x in jobs if replacing and x.owner and x.owner.uid in replacing}
+    owned = (x.metadata for x in jobs if replacing and x.owner and x.owner.uid in replacing)
+    runs = {x.uid for x in owned if x.annotations.get(STARTED_BY) != "manual"}
     return {
         x.gang
         for x in pods
