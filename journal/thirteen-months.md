@@ -21,16 +21,16 @@ What never stood is in no statement. It goes by count for each token, as refused
 
 ## The cost
 
-These are CPU times on a machine whose 32 cores were all busy. The ledger had 13 months of quarter-hourly reserves and of schedules in steps of five minutes, which is 38,000 reserves and 114,000 intervals.
+These are CPU times from two runs on a machine whose 32 cores were all busy. Unchanged work took about half as long in the second, so part of each gain below is only that. The ledger had 13 months of quarter-hourly reserves and of schedules in steps of five minutes, which is 38,000 reserves and 114,000 intervals.
 
 | | |
 | --- | --- |
 | snapshot | 84 MB |
-| to encode it, in a forked copy | 1.2 s |
-| to decode it, as a controller starts or catches up | 6.5 s |
+| to encode it, in a forked copy | 0.6 to 1.2 s |
+| to decode it, as a controller starts or catches up | 3.6 to 6.5 s |
 | the daily search for old records | 0.2 s |
-| a month's statement, of 9,000 events and 3,000 reserves | STMT |
-| a page of all 399 schedules | 1.4 s at first, and PAGE once a page ends at 10,000 intervals |
-| a search of the events' ids | 0.5 s |
+| a month's statement, of 9,000 events and 3,000 reserves | 1.4 s at first, and 0.5 s once other months are skipped by their dates alone |
+| a page of all 399 schedules | 1.4 s at first, and 0.12 s once a page ends at 10,000 intervals |
+| a search of the events' ids | 0.3 to 0.5 s |
 
 So the ledger takes no more reserves past 120,000, and no more schedules past 150,000 events. A statement of that size causes no election, but it is one step, and so can delay an urgent request.
