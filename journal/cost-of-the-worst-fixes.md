@@ -26,3 +26,17 @@ Four failing plans passed after these fixes, with no mend aimed at them. All fou
 Model testers read the fixes and tried them for about 35 minutes each. They found 29 more bugs, of which 23 were regressions, though each fix had passed the script that it was written for.
 Most came from a rule that refuses or waits when it is unsure, with no bound and no way out: a helper that had once had a handler, a refused message, a store that was lost for good.
 A rule that waits needs its own test with ordinary use that looks like the fault.
+
+## The second batch of fixes
+
+Site changes, restores, relays, schedulers and the bounds on requests, measured in the same way.
+
+| ms | `7eb23891` | `5c0e5d12` |
+| --- | --- | --- |
+| a request | 14.1, 12.0, 12.6 | 12.8, 22.1, 14.6 |
+| confirming it | 5.7, 4.2, 4.5 | 4.3, 6.6, 5.5 |
+| mean round in the event | 22.9, 20.5, 21.1 | 20.6, 29.7, 20.6 |
+| longest step in the event | 13.6, 9.4, 17.7 | 13.7, 26.5, 17.1 |
+| mean round at rest | 7.7, 7.9, 8.2 | 7.1, 8.3, 7.5 |
+
+The second run of the new code, seed 561298, was slower in every row. Nobody has checked whether that is the seed or the code.
