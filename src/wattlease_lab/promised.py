@@ -25,11 +25,6 @@ def safe_cap_w(kind: ServerType) -> float:
     return kind.min_cap_w if kind.safe_cap_w is None else kind.safe_cap_w
 
 
-def leaseless_draw_w(kind: ServerType, site: Site) -> float:
-    """The safe cap, unless slices pass that even under the hardware's lowest cap."""
-    return max(safe_cap_w(kind), kind.min_cap_w * (1 + site.slice_overshoot))
-
-
 def cap_check_s(ratings: Ratings) -> float:
     """From a cap command until the meter has shown whether it worked."""
     return ratings.cap_settle_s + ratings.meter_lag_s

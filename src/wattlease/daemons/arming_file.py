@@ -23,7 +23,7 @@ class ArmingFile:
         self._path = folder / FILE_NAME
         self._writer = Sidetrack(f"writing {self._path}")
         self.last: Arming | None = None
-        """The last that it began to write."""
+        """The last that it has written."""
 
     def read(self) -> KeptArming | None:
         """None if it is missing or damaged. The relay then waits for a leader to arm it."""
@@ -37,8 +37,8 @@ class ArmingFile:
         self._writer.start(partial(self._write, kept))
 
     def _write(self, kept: KeptArming) -> None:
-        self.last = kept.arming
         write_private(self._path, msgspec.msgpack.encode(_shifted(kept, time.time() - clock.now())))
+        self.last = kept.arming
 
 
 def _shifted(kept: KeptArming, by_s: float) -> KeptArming:

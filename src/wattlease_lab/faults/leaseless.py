@@ -44,7 +44,7 @@ class LeaseMonitor:
     def __init__(self, site: Site) -> None:
         self._site = site
         kinds = [site.type_named[server.type] for server in site.servers]
-        self._safe_w = np.array([promised.leaseless_draw_w(kind, site) for kind in kinds])
+        self._safe_w = np.array([promised.safe_cap_w(kind) for kind in kinds])
         self._grace_s = promised.longest_grace_s(site)
         self._since_s = np.full(len(kinds), np.inf)
         self._no_quorum_s = np.inf
