@@ -53,7 +53,7 @@ class Outlook:
 
     @derived
     def late_w(self) -> Floats:
-        """What the levels leave out just now, since it is gone once a new cap has settled."""
+        """What the levels leave out just now, since it is gone once a cap or a slice settles."""
         envelope, now = self._envelope, self._envelope.standing.now
         late_w = np.zeros(envelope.inventory.count, np.float32)
         if moving := self._moving:
@@ -64,6 +64,10 @@ class Outlook:
             in_slices_w = envelope.most_w(envelope.inventory.peak_w)[new]
             top_w = np.where(envelope.newly_sliced[new], top_w, in_slices_w)
             late_w[new] += excess(top_w - self.at(now).levels_w.values[new])
+        if (draws := envelope.draws).overshoot and draws.sliced.any():
+            # Slices that may fill their period have no pulse in the ripple, yet can overshoot.
+            full = draws.running_share * (1 + draws.overshoot) > 1
+            late_w += draws.overshoot * draws.high_w * (full & ~envelope.standing.running)
         return late_w
 
     @derived

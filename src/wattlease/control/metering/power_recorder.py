@@ -50,6 +50,7 @@ class PowerRecorder:
         if self.commitments.any_open:  # Nothing new is promised until the meter has been read.
             self.site_meter.recall(self.ledger.state.loads.overhead)
         self.site_meter.take_over(now)
+        self.site_meter.estimate_from(self.ledger.state.loads.overhead)
         self.holds = HallHolds(self.inventory, self.ledger, self.history, self.commitments, now)
         self._sampler = Sampler(
             self.inventory,
