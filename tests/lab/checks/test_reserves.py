@@ -152,3 +152,9 @@ def test_a_rehearsal_that_never_reached_its_booking_says_why():
     stopped = Finding("process", "the site never became steady")
     [result] = rule_results(Run().record(), PRESETS["nordic-ffr-49.7"], [stopped])
     assert stopped.message in result.measured and not result.passed
+
+
+@pytest.mark.parametrize(("again_mw", "rules"), [(0, {"response"}), (2.04, set())])
+def test_a_second_fall_must_fire_it_again(again_mw, rules):
+    falls = [(19, 50), (21, 49.4), (22, 50), (59, 50), (61, 49.4), (62, 50)]
+    assert Reserved(falls).drop(2.04, 20, 43).drop(again_mw, 60, 83).rules() == rules

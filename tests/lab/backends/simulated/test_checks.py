@@ -11,12 +11,16 @@ from wattlease.model.jobs import ShardKey
 from wattlease.model.timing import Ratings
 from wattlease.model.views import EventView
 from wattlease_lab.backends.simulated import healing, offers, windows
+from wattlease_lab.backends.simulated.baselines import off_the_truth
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.offers import Quote, RefusedOffer
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
-from wattlease_lab.record import EventAnswer, EventSent, MeterTrace
+from wattlease_lab.backends.simulated.steep_requests import set_apart
+from wattlease_lab.checks import minute_ramp
+from wattlease_lab.checks.findings import AskedFall, CheckTerms, MinuteRampTerms
+from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
@@ -137,3 +141,21 @@ def test_an_unacknowledged_checkpoint_does_not_stand_in_for_a_lost_one():
             del store.disk.blobs[copy]
     storage.seed(ShardKey(1, 99, 0), 1, b"uploaded, never logged", ("store-0", "store-1"))
     assert healing.copies(run.cluster, clients) == [0, 2]
+
+
+@pytest.mark.parametrize(("stated_mw", "wrong"), [(9.5, False), (9.9, False), (10.15, True)])
+def test_a_dip_that_came_and_went_excuses_a_tenth_of_its_depth_in_a_baseline(stated_mw, wrong):
+    power, range_w = meter((14, 5), (15, 10)), (stated_mw * 1e6,) * 2
+    assert bool(off_the_truth(power, None, 40, [(10, 20)], range_w)) == wrong
+
+
+@pytest.mark.parametrize(("step_kw", "rule"), [(12, "steep request"), (24, "minute ramp")])
+def test_a_gentle_events_own_drop_is_not_excused_by_its_cover(step_kw, rule):
+    """Its 8 kW are just gentle. It gives up to three jobs of 4.95 kW more, as its window opens."""
+    sent = EventSent(10.0, "e", 10.0, deadline_s=20.0, hold_s=9.0, hall=None, drop_mw=0.008)
+    history = [sent, EventAnswer(10.1, "e", "accepted", BASELINE_MW)]
+    record = DrillRecord(meter((28, BASELINE_MW - 2 * step_kw / 1e3 - 0.008)), history)
+    limit = MinuteRampTerms(0.035, 3, 0.0, {"e": [AskedFall(10, 30, sent.drop_mw)]})
+    terms = CheckTerms(40, 20, 1.0, minute_ramp=limit)
+    findings = list(minute_ramp.check(record, terms))
+    assert [x.rule for x in set_apart(findings, record, terms, SimPlan(site(), "budget"))] == [rule]
