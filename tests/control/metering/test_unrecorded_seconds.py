@@ -93,3 +93,12 @@ def test_what_needs_no_measured_baseline_or_may_not_be_refused_does_not_wait(ter
     answer = live.event("e", 10, **terms)
     assert answer.result == "accepted"
     assert (answer.baseline_range_mw is None) == ("baseline_mw" in terms)
+
+
+def test_a_gap_since_the_last_reading_is_unrecorded_too():
+    """A new leader can answer before it has taken a reading of its own."""
+    live = LiveSite()
+    live.cluster.leader().core.leader.history.add = lambda *_: False
+    live.wait(8)
+    refusal = live.event("stale", 10, drop_mw=0.005)
+    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
-from wattlease_lab.backends.simulated import allowances, windows
+from wattlease_lab.backends.simulated import allowances, healing, windows
 from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
@@ -112,6 +112,12 @@ class FleetRun:
             elif not status.steady or status.target_mw is not None:
                 yield f"{name}: {status.doing}"
 
+    def _unhealed(self) -> Iterator[str]:
+        yield from self._unsteady()
+        for cluster, clients in zip(self.sites, self._site_clients, strict=True):
+            if any(count < 2 for count in healing.copies(cluster, clients)):
+                yield f"{cluster.site.name} has a checkpoint with fewer than two copies"
+
     def _schedule(self) -> None:
         self._faults = FleetFaults(self.fleet)
         self._site_faults = [ScenarioFaults(x, DiskFaults(x, self._careful)) for x in self.sites]
@@ -148,9 +154,9 @@ class FleetRun:
         for _ in range(HEAL_S):
             self.world.run_for(1)
             owing = any(self.world.t_s < each.end_s for each in self._grid.commitments)
-            if not (owing or self._unsettled() or any(self._unsteady())):
+            if not (owing or self._unsettled() or any(self._unhealed())):
                 return
-        why = "; ".join(self._unsteady()) or "a request has no answer"
+        why = "; ".join(self._unhealed()) or "a request has no answer"
         raise ViolationError("process", f"not healed after {HEAL_S} s: {why}")
 
     def _conclude(self, stop: Finding | None) -> Outcome:
