@@ -18,7 +18,7 @@ from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.scenario.genesis import WORK_VARIABLE
-from wattlease_lab.scenario.growth import _addressed
+from wattlease_lab.scenario.growth import addressed
 
 DAY_S = 86_400
 
@@ -30,7 +30,7 @@ class LiveSite:
         run = Run(SimPlan(site(servers, **tables)), parts)
         self.world, self.cluster = run.world, run.cluster
         if changeable:
-            self.cluster.site = replace(_addressed(self.cluster.site), control=control)
+            self.cluster.site = replace(addressed(self.cluster.site), control=control)
             self.cluster.log_oracle.shadow_asked = control is not None
         if sections or changeable:
             self.cluster.site = replace(self.cluster.site, sections=sections or {})

@@ -24,7 +24,7 @@ from wattlease.model.site_changes import fixed_settings
 from wattlease.model.standing import StandingLimitRequest
 from wattlease.replication.calls import EXPIRED
 from wattlease.replication.decided import SWEEP_S
-from wattlease_lab.scenario.growth import _addressed
+from wattlease_lab.scenario.growth import addressed
 from wattlease_lab.scenario.schema import JobGroup
 
 LIFE_S = 300
@@ -40,7 +40,7 @@ class Site(Simulated):
         layout = replace(SCENARIO.site, controllers=5, byte_scale=1e-8)
         # The first leader logs the inventory, so the addresses must be there before it.
         super().__init__(warm_up_s=0, jobs=jobs, site=layout)
-        self.cluster.site = _addressed(self.cluster.site)
+        self.cluster.site = addressed(self.cluster.site)
         for controller in self.cluster.controllers:
             controller.kill()
             controller.revive()
