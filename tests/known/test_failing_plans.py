@@ -19,18 +19,12 @@ from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
-    "15-under-30": {"ramp"},
     "fleet-519850780": {"load"},
-    "fleet-519851755": {"target"},
-    "fleet-519852505": {"offer"},
     "fleet-536107810": {"envelope"},
-    "fleet-65000546": {"shares"},
     "large-519851903": {"ramp book"},
     "large-519852623": {"envelope"},
     "large-519853178": {"envelope"},
     "minute-ramps-536107899": {"minute ramp"},
-    "minute-ramps-61000215-under-4": {"minute ramp"},
-    "minute-ramps-61000246": {"minute ramp"},
     "plain-519852285": {"load"},
     "plain-519852690": {"load"},
     "racks-519851437": {"target"},

@@ -21,9 +21,17 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 @cache
 def stored_plans():
     paths = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
-    plans = (msgspec.json.decode(lzma.decompress(it.read_bytes()), type=SimPlan) for it in paths)
-    return {plan.scenario.seed: plan for plan in plans}
+    return {
+        key_of(it.name.removesuffix(".json.xz")): msgspec.json.decode(
+            lzma.decompress(it.read_bytes()), type=SimPlan
+        )
+        for it in paths
+    }
+
+
+def key_of(name):
+    return int(name) if name.isdigit() else name
 
 
 if __name__ == "__main__":
-    print(msgspec.json.format(msgspec.json.encode(stored_plans()[int(sys.argv[1])])).decode())
+    print(msgspec.json.format(msgspec.json.encode(stored_plans()[key_of(sys.argv[1])])).decode())
