@@ -20,6 +20,7 @@ class Quote(NamedTuple):
     asked_s: float
     offer_mw: float
     baseline_mw: float
+    for_a_limit: bool = False
 
 
 class RefusedOffer(NamedTuple):
@@ -44,6 +45,8 @@ def check(
         )
         excuses = {
             "another commitment came between": overtaken,
+            # An offer promises a level, and only a drop goes on top of other programmes.
+            "a limit's offer was taken as a drop": quote.for_a_limit and answer.stacked_mw > 0,
             "the baseline fell": _baseline_fell(each),
             "the deadline had no room for a failover": _lost_to_failover(
                 each, elected_s, meter, site
