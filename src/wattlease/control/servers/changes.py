@@ -334,7 +334,8 @@ class Changes:
         margin_w, free_w = 2 * self._misread * draw_w, np.minimum(cap_w, likely_w[at])
         trough = (np.abs(draw_w - draws.low_w[at]) < margin_w) & (draw_w + 2 * margin_w < free_w)
         crest = np.abs(draw_w - draws.high_w[at]) < margin_w
-        crest &= (likely_w[at] + 2 * margin_w < draw_w) & (draw_w < standing.cap_w[at] + margin_w)
+        crest &= draw_w > likely_w[at] * (1 + 4 * self._misread)
+        crest &= draw_w < standing.cap_w[at] + margin_w
         return at[light | trough | crest]
 
     def late_rises_w(self, standing: Standing, draws: Draws, among: Mask) -> float:
