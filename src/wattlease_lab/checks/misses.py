@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease_lab.checks.findings import Miss, MissKind, Stretch
+from wattlease_lab.checks.findings import Miss, MissedSpan, MissKind
 from wattlease_lab.checks.means import means_before
 from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import Floats
@@ -47,12 +47,12 @@ class Owing(NamedTuple):
     def _miss(self, spans: Iterator[tuple[int, int]]) -> Miss:
         return Miss(self.kind, self.asked_s, tuple(self._stretch(*span) for span in spans))
 
-    def _stretch(self, first: int, end: int) -> Stretch:
+    def _stretch(self, first: int, end: int) -> MissedSpan:
         deepened = np.flatnonzero(np.diff(self.owed_mw[: first + 1], prepend=np.inf) < 0)
         due, t_s = int(deepened.max(initial=0)), self.t_s
         most_mw = float((self.power_mw - self.allowed_mw)[first:end].max())
         times_s = float(t_s[due]), float(t_s[first]), float(t_s[end - 1])
-        return Stretch(*times_s, max(most_mw, 0.0), self._was_reached(slice(due, first)))
+        return MissedSpan(*times_s, max(most_mw, 0.0), self._was_reached(slice(due, first)))
 
     def _was_reached(self, during: slice) -> bool:
         t_s, power_mw = self.t_s[during], self.power_mw[during]
@@ -65,4 +65,4 @@ class Owing(NamedTuple):
 
 def wait(kind: MissKind, sent_s: float, until_s: float) -> Miss:
     """A request that got no answer, or a wrong one, between these times."""
-    return Miss(kind, sent_s, (Stretch(until_s, until_s, until_s),))
+    return Miss(kind, sent_s, (MissedSpan(until_s, until_s, until_s),))

@@ -18,9 +18,9 @@ from wattlease_lab.backends.simulated.contract_buyers import (
     Sale,
     ScheduleExchange,
 )
-from wattlease_lab.backends.simulated.footprint_oracle import Claim
+from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
 from wattlease_lab.backends.simulated.rack_meter import RackMeter
-from wattlease_lab.backends.simulated.sold_drops import SoldDrop
+from wattlease_lab.backends.simulated.sold_drops import OwedDrop
 from wattlease_lab.backends.simulated.windows import VISIBLE_S, longest_s
 from wattlease_lab.checks import reads
 from wattlease_lab.checks.baseline import BASELINE_S
@@ -83,7 +83,7 @@ class ContractOracle:
         self._buyers, self._meter, self._error = buyers, meter, meter_error
         self._time_of = buyers.time.time_of
 
-    def check(self, within_budget: bool, claims: list[Claim]) -> Iterator[Finding]:
+    def check(self, within_budget: bool, claims: list[AskedHold]) -> Iterator[Finding]:
         buyers, promises = self._buyers, list[_Promise]()
         for sale in buyers.sales:
             if sale.answer.result == "accepted":
@@ -113,18 +113,20 @@ class ContractOracle:
             lines.append(EventAnswer(sale.answered_s, view.id, view.result, view.baseline_mw))
         return reads.check(DrillRecord(record.meter, merge(lines)))
 
-    def drops(self) -> Iterator[SoldDrop]:
+    def drops(self) -> Iterator[OwedDrop]:
         buyers = self._buyers
         promises = [_promise_of(x) for x in buyers.sales if x.answer.result == "accepted"]
         promises += (each for schedule in buyers.schedules for each in self._promises_of(schedule))
         for each in promises:
             if each.drop_mw:
                 times_s = each.asked_s, each.from_s, each.to_s
-                yield SoldDrop(
+                yield OwedDrop(
                     each.name, each.programme, buyers.contracts.hall, *times_s, each.drop_mw
                 )
 
-    def _check_sale(self, sale: Sale, promise: _Promise, claims: list[Claim]) -> Iterator[Finding]:
+    def _check_sale(
+        self, sale: Sale, promise: _Promise, claims: list[AskedHold]
+    ) -> Iterator[Finding]:
         answer, terms = sale.answer, sale.terms
         from_mw = answer.baseline_mw - answer.fallen_mw - answer.stacked_mw
         asked = promise._replace(
@@ -147,7 +149,7 @@ class ContractOracle:
                 judged._replace(to_s=self._time_of(view.end)), view.verdict
             )
 
-    def _check_rack_baseline(self, sale: Sale, claims: list[Claim]) -> Iterator[Finding]:
+    def _check_rack_baseline(self, sale: Sale, claims: list[AskedHold]) -> Iterator[Finding]:
         """It is of when the rack was last free, which is no earlier than the first shedding."""
         answer, rack, at_s = sale.answer, sale.terms.rack, sale.terms.at_s
         if not (rack and self._racks):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from wattlease_lab import promised
 from wattlease_lab.backends.simulated.overruns import Cause, Overrun
-from wattlease_lab.checks.findings import Finding, Miss, MissKind, Stretch
+from wattlease_lab.checks.findings import Finding, Miss, MissedSpan, MissKind
 from wattlease_lab.checks.windows import BASELINE_S
 from wattlease_lab.driver.script import climb_s
 from wattlease_lab.record import RECOVERED_SHARE, DrillRecord, InstanceStop
@@ -58,7 +58,7 @@ class Excuses:
         excuses = [next(self._for(miss, stretch), "") for stretch in miss.stretches]
         return replace(finding, excuse=excuses[0]) if excuses and all(excuses) else finding
 
-    def _for(self, miss: Miss, stretch: Stretch) -> Iterator[str]:
+    def _for(self, miss: Miss, stretch: MissedSpan) -> Iterator[str]:
         if miss.kind in ("event", "limit", "call", "fall"):
             yield from self._covering(RAISES, stretch, stretch.from_s)
         if miss.kind in ("call", "fall"):
@@ -67,7 +67,7 @@ class Excuses:
             yield from self._covering(DELAYS[miss.kind], stretch, stretch.due_s)
             yield from self._spoilt_parking(miss, stretch)
 
-    def _covering(self, causes: set[Cause], stretch: Stretch, by_s: float) -> Iterator[str]:
+    def _covering(self, causes: set[Cause], stretch: MissedSpan, by_s: float) -> Iterator[str]:
         """Overruns that began by then, and left the site no time to recover until it was over."""
         chain, until_s = list[Overrun](), -inf
         for each in (x for x in self._overruns if x.cause in causes and x.from_s <= stretch.to_s):
@@ -77,7 +77,7 @@ class Excuses:
         if covered and stretch.most_mw <= max(each.most_mw for each in chain):
             yield max(chain, key=lambda each: (each.from_s <= by_s, each.to_s)).cause
 
-    def _spoilt_parking(self, miss: Miss, stretch: Stretch) -> Iterator[str]:
+    def _spoilt_parking(self, miss: Miss, stretch: MissedSpan) -> Iterator[str]:
         """A job that was not parked in time stays, since it would have to run in order to save."""
         may_park = miss.kind == "event" and self._site.ramp_mw_per_min is None
         if may_park and stretch.due_s - miss.asked_s >= LEAST_PARKING_S:
@@ -85,7 +85,7 @@ class Excuses:
                 if each.from_s <= stretch.due_s and miss.asked_s <= each.to_s:
                     yield f"{each.cause}, as jobs were to be parked"
 
-    def _too_little_load(self, miss: Miss, stretch: Stretch) -> Iterator[str]:
+    def _too_little_load(self, miss: Miss, stretch: MissedSpan) -> Iterator[str]:
         """A reserve is not owed from jobs that have ended, or from servers at their safe caps."""
         if stretch.most_mw < self._ended_mw(miss.asked_s, stretch.due_s):
             yield "jobs ended, and left too little load"

@@ -27,7 +27,7 @@ ON_ITS_WAY_S = 4.5
 """An order can reach its server for as long as a lease lasts."""
 
 
-class Claim(NamedTuple):
+class AskedHold(NamedTuple):
     """A time for which somebody asked the site to be held down."""
 
     asked_s: float
@@ -59,7 +59,7 @@ class FootprintOracle:
             how = "paused" if paused else f"capped at {cap_w:.0f} W"
             self._lowerings.append((now, f"{self._site.servers[server].name} was {how}"))
 
-    def check(self, claims: list[Claim], zero: float) -> Iterator[Finding]:
+    def check(self, claims: list[AskedHold], zero: float) -> Iterator[Finding]:
         """The first lowering outside them all. A glide may begin as soon as it is asked for."""
         site = self._site
         lead_s = promised.lead_s(site.timing, site.ratings) * MISTIMED

@@ -21,7 +21,7 @@ from wattlease_lab.checks.windows import BASELINE_S
 from wattlease_lab.record import Floats, MeterTrace
 
 
-class SoldDrop(NamedTuple):
+class OwedDrop(NamedTuple):
     name: str
     programme: str | None
     hall: int | None
@@ -31,15 +31,15 @@ class SoldDrop(NamedTuple):
     mw: float
 
 
-def drops_of(commitments: list[Commitment]) -> Iterator[SoldDrop]:
+def drops_of(commitments: list[Commitment]) -> Iterator[OwedDrop]:
     """A limit sells no drop, and one from the grid's own baseline none from the load."""
     for each in commitments:
         if (sent := each.sent).drop_mw and not each.shown_as_limit:
-            yield SoldDrop(sent.id, None, sent.hall, sent.t_s, each.due_s, each.end_s, sent.drop_mw)
+            yield OwedDrop(sent.id, None, sent.hall, sent.t_s, each.due_s, each.end_s, sent.drop_mw)
 
 
 def check(
-    meter: MeterTrace, drops: list[SoldDrop], firings: list[Firing], servers: int
+    meter: MeterTrace, drops: list[OwedDrop], firings: list[Firing], servers: int
 ) -> Iterator[Finding]:
     """Each span in which the same two or more buyers are owed is judged by itself."""
     edges_s = {edge_s for each in drops for edge_s in (each.from_s, each.to_s)}
@@ -53,7 +53,7 @@ def check(
 
 
 def _check_span(
-    meter: MeterTrace, during: MeterTrace, owed: list[SoldDrop], fired: list[Firing], error: float
+    meter: MeterTrace, during: MeterTrace, owed: list[OwedDrop], fired: list[Firing], error: float
 ) -> Iterator[Finding]:
     t_s, power_mw = during.t_s, during.power_w() / 1e6
     sales_s = [*(each.sold_s for each in owed), *(each.at_s for each in fired)]
@@ -71,7 +71,7 @@ def _check_span(
         yield Finding("sold twice", message, latest.claim(miss) if latest else miss)
 
 
-def _bought_mw(owed: list[SoldDrop]) -> float:
+def _bought_mw(owed: list[OwedDrop]) -> float:
     """Programmes add up. Within one, the deepest drop of each scope rules."""
     deepest_mw = defaultdict[str | None, dict[int | None, float]](dict)
     for each in sorted(owed, key=lambda each: each.mw):

@@ -13,7 +13,7 @@ from wattlease.control.power.commitments import Commitments
 from wattlease_lab.backends.simulated import sold_drops, usefulness
 from wattlease_lab.backends.simulated.contract_oracle import ContractOracle
 from wattlease_lab.backends.simulated.draw import finish
-from wattlease_lab.backends.simulated.footprint_oracle import Claim
+from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
 from wattlease_lab.backends.simulated.plan import Contracts, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.servers import WatchedServer
@@ -86,7 +86,7 @@ def test_a_stuck_server_that_runs_on_with_no_lease_is_caught(monkeypatch):
 
 def test_shedding_that_begins_before_its_footprint_is_caught():
     run = played(SimPlan(site(10, events=(replace(DROP, notice_s=20, hold_s=3),)), "budget"))
-    asked_for_later = [Claim(DROP.at_s, due_s=55, end_s=60)]
+    asked_for_later = [AskedHold(DROP.at_s, due_s=55, end_s=60)]
     [finding] = run.cluster.footprint_oracle.check(asked_for_later, run.world.zero)
     assert finding.rule == "footprint"
 
