@@ -50,8 +50,8 @@ class Rig:
 
     def close_gate(self):
         self.cluster.book(600, 60)
-        self.until(gates_of_a_new_pod)
-        assert not self.cluster.gate_open
+        self.until(lambda: not self.cluster.gate_open)
+        assert gates_of_a_new_pod()
 
 
 @pytest.fixture(scope="module")
@@ -221,6 +221,18 @@ def test_a_new_pods_own_deadline_is_lengthened_for_caps(rig):
     rig.until(lambda: made(60).spec.active_deadline_seconds == 240)
     assert not has_bare_deadline(made(60)) and not has_bare_deadline(made(2**31 - 1))
     assert has_bare_deadline(made(60, "--namespace=default"))
+
+
+def test_while_the_gate_is_closed_no_cronjob_may_begin_to_replace_a_run(rig):
+    cron = "cron", "--image=none", "--schedule=0 0 29 2 *"
+    kubectl("create", "cronjob", *cron)
+    run = json.loads(kubectl("create", "job", "run", "--from=cronjob/cron", "-ojson"))["metadata"]
+    edit = "patch", "cronjob/cron", '-p{"spec":{"concurrencyPolicy":"Replace"}}'
+    status = {"status": {"active": [{key: run[key] for key in ("name", "namespace", "uid")}]}}
+    kubectl("patch", "cronjob/cron", "--subresource=status", f"-p{json.dumps(status)}")
+    assert refusal(*edit) is None
+    rig.close_gate()
+    assert "a promise" in eventually(lambda: refusal(*edit))
 
 
 def test_a_pod_with_endless_tries_to_start_can_be_made(rig):
