@@ -48,6 +48,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [planned-limits](planned-limits.md): scheduled DSX targets in the log.
 - [slurmctld-lends](slurmctld-lends.md): with every adapter dead, slurmctld has the time lent.
 - [thirteen-months](thirteen-months.md): what the ledger forgets, and when.
+- [excuses](excuses.md): a miss needs a cause, and features must meet.
 
 ## The whole
 
