@@ -24,7 +24,7 @@ BROKEN = {
     "large-519851903": {"ramp book"},
     "large-519852623": {"envelope"},
     "large-519853178": {"envelope"},
-    "minute-ramps-536107899": {"minute ramp"},
+    "minute-ramps-536107899": {"minute ramp", "offer"},
     "plain-519852285": {"load"},
     "plain-519852690": {"load"},
     "racks-519851437": {"target"},

@@ -62,22 +62,17 @@ def _was_overtaken(event: Exchange, record: DrillRecord) -> bool:
 
 def _cover_mw(scenario: Scenario) -> float:
     """The largest job's true draw above idle: once, or once for each kind of cover."""
-    idle_w = {kind.name: kind.idle_w for kind in scenario.server_types}
+    idle_w, physics = {kind.name: kind.idle_w for kind in scenario.server_types}, scenario.physics
     each_w = {
         x.name: (x.true_busy_w or x.busy_w) - idle_w[x.server_type] for x in scenario.workloads
     }
     largest_w = max((job.nodes * each_w[job.workload] for job in scenario.jobs), default=0.0)
-    return _kinds_of_cover(scenario) * largest_w / 1e6
-
-
-def _kinds_of_cover(scenario: Scenario) -> int:
-    physics = scenario.physics
     needs = (
         physics.cap_fail_rate + physics.cap_stuck_share > 0,
         scenario.servers * SILENT_SHARE >= 1,
         any(job.stops_by == "default" for job in scenario.jobs),
     )
-    return max(sum(needs), 1)
+    return max(sum(needs), 1) * largest_w / 1e6
 
 
 def _before_mw(fall: AskedFall, event: Exchange, meter: MeterTrace) -> float:

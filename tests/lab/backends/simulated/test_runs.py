@@ -24,7 +24,7 @@ SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = range(1, 4)
 MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 301)]
 UNCLAIMED_RISES = 56, 101, 228
-"""Their hardware is worse than rated. tests/known/test_stricter_ramps.py has that one rule."""
+"""Their hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
 
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])

@@ -3,20 +3,15 @@
 import pytest
 
 from tests.lab.backends.simulated.stored import stored_plans
-from wattlease_lab.backends.simulated import steep_requests
 from wattlease_lab.backends.simulated.run import Run
 
 QUICK = {60597, 66862, 65903, 905699, 908280}
 """One for each of: a boot, a dead server, a restore, a silent job's end and a late cancel."""
-OVER_DELIVERED = 53000014, 61000215
-"""They may shed three jobs of cover. tests/known/test_stricter_ramps.py allows what they need."""
 
 
 @pytest.mark.parametrize(
     "seed",
     [pytest.param(x, marks=[] if x in QUICK else [pytest.mark.full]) for x in stored_plans()],
 )
-def test_a_stored_plan_passes(seed, monkeypatch):
-    if seed in OVER_DELIVERED:
-        monkeypatch.setattr(steep_requests, "_kinds_of_cover", lambda _: 3)
+def test_a_stored_plan_passes(seed):
     assert Run(stored_plans()[seed]).play().violations == []
