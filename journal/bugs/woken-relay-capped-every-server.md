@@ -11,3 +11,5 @@
 **Test.** Both forms of plan 61000246. The stored one was seen to fail without the fix, and to pass with it.
 
 **Cost.** If those servers are truly cut off and the leader is then lost too, the relays shed less than before. That is far past the fault budget, where the minute's limit comes first.
+
+**The mend for plan 61000246 was undone.** It made the stored plan 53000014 pass the minute's limit by 6%, so that bug is open again.
