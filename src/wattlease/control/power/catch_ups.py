@@ -86,7 +86,9 @@ class CatchUps:
         lost = bool(limits) and are_many(_lost(view), view)
         gentle = (x for x in limits if not is_steep(x, view))
         stalled = (x for x in gentle if x.identity in last or (lost and is_out_of_reach(x, view)))
-        behind = [x for x in stalled if x.identity in begun or _is_too_late(x, view)]
+        behind = [
+            x for x in stalled if x.identity in begun or x.identity in last or _is_too_late(x, view)
+        ]
         pace_w = ramp_limit.fall_pace_w_per_s(site) / max(len({x.scope for x in behind}), 1)
         usual_w, self._lines, self.stand_ins = ramp_limit.usual_move_w(site), {}, {}
         for limit in behind:
@@ -98,7 +100,7 @@ class CatchUps:
             aim_w = min(aim_w, present_w + ramp_limit.largest_dip_w(site))
             # It waits for a scope that cannot follow, but gets far enough ahead to be obeyed.
             aim_w = max(aim_w, present_w - its.band_w - usual_w)
-            if aim_w > levels(limit, view).aim_w + usual_w:
+            if aim_w > levels(limit, view).aim_w + usual_w * (line is None):
                 terms = limit.identity, limit.promised, float(limit.target_w)
                 point = LoggedCatchUp(*terms, float(aim_w), self._clock.seconds(now))
                 self._lines[limit.identity] = _SinkingLine(now, point)
