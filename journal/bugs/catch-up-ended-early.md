@@ -6,4 +6,4 @@
 
 **Fix.** One that has begun lasts until its line reaches the target. Mending only the first condition left 109%.
 
-**Cost.** Past the fault budget, the target is met later. The fix has been tried on that one plan, under one seed.
+**Cost.** Past the fault budget, the target is met later. The fix has been tried on the stored plans, each under one seed.

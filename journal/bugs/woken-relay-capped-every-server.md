@@ -12,4 +12,4 @@
 
 **Cost.** If those servers are truly cut off and the leader is then lost too, the relays shed less than before. That is far past the fault budget, where the minute's limit comes first.
 
-**The mend for plan 61000246 was undone.** It made the stored plan 53000014 pass the minute's limit by 6%, so that bug is open again.
+The first mend for plan 61000246 made plan 53000014 pass the minute's limit by 6%. Silent servers now count for a timer's caps, but not for its pauses.

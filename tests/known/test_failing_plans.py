@@ -25,7 +25,6 @@ BROKEN = {
     "large-519852623": {"envelope"},
     "large-519853178": {"envelope"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
-    "minute-ramps-61000246": {"minute ramp"},
     "plain-519852285": {"load"},
     "plain-519852690": {"load"},
     "racks-519851437": {"target"},

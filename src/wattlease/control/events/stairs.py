@@ -18,6 +18,7 @@ from wattlease.control.bounds.cover import cover_w, unspent
 from wattlease.control.limits import Limit, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
+from wattlease.control.power.catch_ups import are_many
 from wattlease.control.power.ladder import Ladder
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import MINUTE_S
@@ -43,10 +44,13 @@ def in_stairs(timer: Timer, ladder: Ladder, limit: Limit, view: SiteSnapshot) ->
     every_cap = replace(timer, rung=-ceil(graces.longest_s))
     if not graces.chosen:
         return [timer, every_cap]
-    inside, its = view.inventory.within(limit.scope) & view.controlled, levels(limit, view)
+    # If many are silent it is their relays that are lost, and those may wake to obey this timer.
+    obeying = view.controlled | (view.silent & are_many(view.silent, view))
+    inside, its = view.inventory.within(limit.scope) & obeying, levels(limit, view)
     capped_w = _capped_w(view) * inside * (1 - view.ratings.cap_fail_rate)
     pause_rungs = ladder.rungs[:, 0].astype(np.intp)
-    paused_w = _paused_w(view) * (inside & (pause_rungs > 0))
+    # A relay that wakes late would take all the stairs at once, so they count only those heard.
+    paused_w = _paused_w(view) * (inside & view.controlled & (pause_rungs > 0))
     if (needed_w := Shed(view).settled_w(its) - its.aim_w) <= its.band_w:
         return []
     # Cover for servers that may be cut off as well is a step of its own, unless the fall is steep.
