@@ -84,3 +84,15 @@ def test_only_an_operators_word_lets_an_upgrade_go_on_without_a_silent_server():
         live.leader.ledger.state.service[server.name] = service
         groups = live.leader.upgrades.versions(live.snapshot().now).daemons
         assert any(group.release is None for group in groups) == awaited
+
+
+def test_a_new_leader_does_not_call_a_log_unreadable_before_its_server_could_report():
+    live = LiveSite(40)
+    job, old = live.ask(api.ListJobs()).items[0], live.cluster.leader()
+    server = next(each for each in live.cluster.servers if each.name == job.servers[0])
+    server.agent.freeze()
+    old.kill()
+    while live.cluster.leader() in (None, old) or not live.leader:
+        live.wait(0.01)
+    live.world.after(1.0, server.agent.thaw)
+    assert not isinstance(live.ask(api.GetLog(job.id, 0)), api.Problem)
