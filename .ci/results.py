@@ -1,6 +1,7 @@
 """What the tasks found: each failure, the totals, and the durations for the next run."""
 
 import json
+import re
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -11,6 +12,7 @@ DURATIONS = Path("tests/durations.json")
 WORTH_RECORDING_S = 0.3
 """Seven in ten tests take less, and together they take a few percent of the time."""
 LOG_LINES = 200
+GIST_LINES, GIST_COLUMNS = 12, 300
 
 
 def results_of(task):
@@ -25,10 +27,17 @@ def failures_of(task):
     failures = [f"{test}: it has no result" for test in task.tests if test not in results]
     for test, result in results.items():
         if result["outcome"] == "failed":
-            failures.append(f"{test}\n    {machine_during(task, result)}")
+            failures.append(f"{test}\n    {machine_during(task, result)}{gist_of(result)}")
     if task.code and not failures:
         failures.append(f"it ended with status {task.code}")
     return [f"FAILED [{task.name}] {failure}" for failure in failures]
+
+
+def gist_of(result):
+    """The lines that failed, for whoever sees only the end of the run's output."""
+    lines = (line for error in result["errors"] for line in error.splitlines())
+    marked = [line for line in lines if re.match(r"[>E] |\S+\.py:\d+: ", line)]
+    return "".join(f"\n    {line[:GIST_COLUMNS]}" for line in marked[:GIST_LINES])
 
 
 def machine_during(task, result):

@@ -123,5 +123,6 @@ class Results:
             outcome = "skipped"
         seconds = sum(phase.duration for phase in phases)
         result = {"id": report.nodeid, "outcome": outcome, "seconds": seconds, "end": time.time()}
+        result["errors"] = [phase.longreprtext for phase in phases if phase.failed]
         with self._path.open("a") as results:
             print(json.dumps(result), file=results)
