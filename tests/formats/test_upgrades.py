@@ -90,6 +90,12 @@ def fields_of(old, new):
     return new
 
 
+def is_same_or_later(saved, known):
+    """From 0.4.0 to 0.5.0, one `job checkpoint` can make two. The second is not to be undone."""
+    is_later = saved["number"] == known["number"] + 1 and saved["progress_s"] > known["progress_s"]
+    return saved == known or (is_later and saved["copies"] == known["copies"])
+
+
 @pytest.mark.skipif(not in_history(RELEASE_0_1), reason=NO_HISTORY)
 @pytest.mark.parametrize(
     "commit",
@@ -115,6 +121,7 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
         ranks = {name: site.rank(*job["servers"]) for name, job in jobs.items()}
 
         site.do(install, "backup", "before", "--state=secrets/logs/c0")
+        jobs = {name: site.until(f"jobs/{name}") for name in jobs}
         site.stop(*CONTROLLERS, *RELAYS, *STORES)
         install.put_this()
         site.stop(*site.bmcs)
@@ -128,8 +135,9 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
         assert all(line in site.get("audit")["items"] for line in audit["items"])
         for name, before in jobs.items():
             after = site.until(f"jobs/{name}", running)
-            for field in ("token", "servers", "restarts", "checkpoint"):
+            for field in ("token", "servers", "restarts"):
                 assert after[field] == before[field]
+            assert is_same_or_later(after["checkpoint"], before["checkpoint"])
             assert site.rank(*after["servers"])["keeper"] == ranks[name]["keeper"]
 
         step = last_step(site, "adopted")
@@ -137,10 +145,12 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
         site.do(install, "job", "checkpoint", "adopted")
         site.until("jobs/adopted", lambda job: job["checkpoint"]["progress_s"] > step)
 
+        newest = site.until("jobs/restored")["checkpoint"]
+        assert is_same_or_later(newest, jobs["restored"]["checkpoint"])
         (program,) = psutil.Process(ranks["restored"]["keeper"][0]).children()
         program.kill()
         site.until("jobs/restored", lambda job: job["restarts"] == 1 and running(job))
-        saved = jobs["restored"]["checkpoint"]["progress_s"]
+        saved = newest["progress_s"]
         site.until("jobs/restored/log", lambda log: f"resumed at {saved:.0f}\n" in log["text"])
         assert last_step(site, "restored") > saved
 

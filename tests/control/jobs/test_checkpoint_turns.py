@@ -57,3 +57,15 @@ def test_a_leaving_job_that_reaches_no_safe_point_holds_up_no_other():
     world.run_for(30)
     assert cluster.leader().core.leader.jobs.checkpoints.attempts[hung.number].hold
     assert sum(number > before[job] for job, number in checkpoints(cluster).items()) == 3
+
+
+def test_one_request_makes_one_checkpoint_however_slow_the_log_is():
+    world, cluster, clients = site(2, JobGroup("work", 2, checkpoint_every_s=86_400), 200)
+    for controller in cluster.controllers:
+        controller.least_disk_s = controller.slow_disk_s = 0.1
+    job, numbers = cluster.genesis.running[0], []
+    for _ in range(3):
+        clients.ask(api.CheckpointJob(job.id), lambda _: None)
+        world.run_for(20)
+        numbers.append(max(checkpoints(cluster).values()))
+    assert numbers == list(range(numbers[0], numbers[0] + 3))
