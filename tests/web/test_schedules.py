@@ -28,7 +28,7 @@ def test_a_file_is_tried_and_replaces_a_schedule_which_is_then_cancelled(page, c
     page.get_by_role("button", name="Replace all").click()
     wait_for(page, "#schedule-outcome", "Accepted")
     assert asked(cluster, api.SubmitSchedule) == [
-        api.SubmitSchedule(ScheduleRequest("day", MEANT, 3))
+        api.SubmitSchedule(ScheduleRequest("day", MEANT, 3, SCHEDULE.hall, SCHEDULE.programme))
     ]
     page.get_by_role("button", name="Cancel all").click()
     page.get_by_role("button", name="Cancel the schedule").click()

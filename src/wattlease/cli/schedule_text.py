@@ -53,8 +53,8 @@ def _answer_row(answer: "IntervalAnswer") -> tuple[object, ...]:
         feasible = None if answer.feasible_mw is None else at_most(answer.feasible_mw)
         amounts = f"drop {power(asked.drop_mw)}", feasible
     outcome = styled(answer.outcome, "bold red" if answer.reason else "")
-    length = duration((asked.end - asked.start).total_seconds())
-    return wall_clock(asked.start), length, *amounts, outcome
+    since = answer.since or asked.start
+    return wall_clock(since), duration((asked.end - since).total_seconds()), *amounts, outcome
 
 
 def render_schedule(view: "ScheduleView") -> "RenderableType":

@@ -25,6 +25,8 @@ class IntervalAnswer(Struct, frozen=True, gc=False):
     """The same as a limit. None if no drop is on offer."""
     reason: str | None = None
     """Why it is infeasible."""
+    since: datetime | None = None
+    """When it would begin to rule, if the request takes effect only after its start."""
 
 
 class BookedInterval(Struct):

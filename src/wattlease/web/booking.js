@@ -2,6 +2,7 @@
 import { post } from "./api.js";
 import { byId, setOutcome, setText } from "./dom.js";
 import { FieldError, freshId, offerZones, readId, readStart } from "./fields.js";
+import { LiveWord } from "./live_word.js";
 import { quoted } from "./terms.js";
 
 // A kind of form adds `read()`, `terms(request)`, `feasible(view)` and `explain(error)`.
@@ -10,6 +11,7 @@ export class BookingForm {
   #round = 0;
   // Kept until a booking is answered, so that one that is made again cannot be sold twice.
   #freshId = freshId();
+  word = new LiveWord(() => this.say(null, "idle"));
 
   // Each field's name begins with `prefix`. `onChange` is null for a token that may not book.
   constructor({ id, prefix, previewPath, bookPath }, bounds, onChange) {
@@ -28,6 +30,7 @@ export class BookingForm {
 
   say(bookable, ...outcome) {
     this.#previewed = bookable;
+    this.word.isAbout(null);
     byId(`${this.id}-send`).disabled = !bookable;
     setOutcome(`${this.id}-outcome`, ...outcome);
     return ++this.#round;
@@ -59,6 +62,7 @@ export class BookingForm {
       this.#freshId = freshId();
       if (view.result === "refused") this.say(null, "bad", `${quoted(view.id)} was refused.`, this.feasible(view));
       else this.say(null, "good", `${quoted(view.id)} is ${view.state}.`, this.terms(request));
+      if (view.result === "accepted") this.word.isAbout(view.id);
     } catch (error) {
       if (!error.undecided) this.say(null, "bad", "Not booked.", this.explain(error));
       else this.say(request, "bad", `No answer: ${quoted(request.id)} may have been booked. It is safe to press Book again.`);

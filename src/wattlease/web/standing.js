@@ -3,6 +3,7 @@ import { download, get, post } from "./api.js";
 import { ask } from "./booking.js";
 import { byId, cell, chip, element, emptyRow, linkButton, named, row, setOptions, setOutcome, update } from "./dom.js";
 import { explain, readNumber } from "./fields.js";
+import { LiveWord } from "./live_word.js";
 import { quoted, scopeName } from "./terms.js";
 import { counted, duration, moment, power } from "./units.js";
 
@@ -10,7 +11,8 @@ const VERDICT_TONES = { kept: "good", missed: "bad", short: "warn", unknown: "wa
 const REPORT_PARTS = { Report: "report.html", CSV: "spans.csv" };
 
 const note = (...children) => element("div", "quiet", ...children);
-const say = (...outcome) => setOutcome("standing-outcome", ...outcome);
+const word = new LiveWord(() => say("idle"));
+const say = (...outcome) => [word.isAbout(null), setOutcome("standing-outcome", ...outcome)];
 const pathOf = (id) => `/v1/standing-limits/${encodeURIComponent(id)}`;
 const isLive = ({ state }) => state === "booked" || state === "standing";
 
@@ -72,6 +74,7 @@ export class StandingPanel {
   // A status has only the live ones. `newest` also has some that are over, whose reports are still wanted.
   show(status, newest = []) {
     const live = status.standing_limits;
+    word.hear(live);
     const over = newest.filter((it) => it.result === "accepted" && !isLive(it) && !live.some(({ id }) => id === it.id));
     const rows = [...live, ...over].map((it) => this.#row(it, isLive(it) && isAtRisk(it, status)));
     update(byId("standing"), rows.length ? rows : [emptyRow("No standing limits.")]);
@@ -129,7 +132,9 @@ export class StandingPanel {
   async #change(id, act) {
     say("busy", "Sending…");
     try {
-      say(...(await act()));
+      const [tone, ...lines] = await act();
+      say(tone, ...lines);
+      if (tone === "good" || tone === "warn") word.isAbout(id);
     } catch (error) {
       say("bad", `${quoted(id)} ${error.undecided ? "may have changed: see the list" : "is as it was"}. ${error.message}`);
     }

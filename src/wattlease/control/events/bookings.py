@@ -78,6 +78,11 @@ class PendingBookings(Generic[Booked]):
             reply(encode(view(known)))
         return True
 
+    def require_new(self, name: str) -> None:
+        """For a preview. Under a known id, a booking would not be judged at all."""
+        if name in self._pending or name in self.logged:
+            raise ProblemError("conflict", f"{self.kind} {name!r} exists: use another id")
+
     def log(
         self,
         name: str,

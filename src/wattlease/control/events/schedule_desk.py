@@ -78,6 +78,7 @@ class ScheduleDesk:
             )
 
     def preview(self, request: ScheduleRequest, reply: Reply) -> None:
+        self._refuse_if_cancelled(request.id)
         _join(self._previews, request, "", reply)
 
     def step(self, snapshot: SiteSnapshot) -> None:
@@ -112,13 +113,16 @@ class ScheduleDesk:
             return None
         if same := [answer for answer in schedule.answers if answer.request == request]:
             return same[0]
-        if schedule.cancelled_at:
-            raise ProblemError("conflict", f"schedule {name!r} was cancelled: use another id")
+        self._refuse_if_cancelled(name)
         if request.revision != (last := schedule.answers[-1].revision) + 1:
             raise ProblemError(
                 "conflict", f"schedule {name!r} is at revision {last}: replace it with {last + 1}"
             )
         return None
+
+    def _refuse_if_cancelled(self, name: str) -> None:
+        if (schedule := self._state.schedules.get(name)) and schedule.cancelled_at:
+            raise ProblemError("conflict", f"schedule {name!r} was cancelled: use another id")
 
     def _judge(self, waiting: _QueuedSchedule, snapshot: SiteSnapshot) -> None:
         if (trial := waiting.trial) is None:

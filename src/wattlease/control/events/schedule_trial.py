@@ -88,13 +88,15 @@ class ScheduleTrial:
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))
         drop_w = event.baseline_w - (event.fallen_w or 0.0) - event.stacked_w - floor_w
+        asked = self.request.intervals[place]
         self._answers[place] = IntervalAnswer(
-            asked=self.request.intervals[place],
+            asked=asked,
             outcome="feasible" if fits else "infeasible",
             baseline_mw=event.baseline_w / 1e6,
             feasible_mw=max(drop_w, 0.0) / 1e6,
             feasible_limit_mw=floor_w / 1e6 if firm.drop_w else None,
             reason=None if fits else firm.limited_by,
+            since=self._effective if asked.start < self._effective else None,
         )
 
     def still_stands(self, snapshot: SiteSnapshot) -> bool:
