@@ -39,6 +39,13 @@ class TakenLimit(Struct, frozen=True):
     """From format 6: counts the defaults, planned limits and limits by hand since that number."""
     by_plan: bool = False
     sent_s: float = inf
+    overruled_s: float = -inf
+    """Of a planned limit: when the last one that was not planned was sent."""
+
+    @property
+    def overrules_s(self) -> float:
+        """Planned limits that were called for before then are void."""
+        return self.overruled_s if self.by_plan else min(self.sent_s, self.at_s)
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -133,7 +140,7 @@ class StandingRecord(Struct):
         """
         latest, deadline_s = self.latest, self.request.deadline_s
         latest_w = latest.limit_w if latest else inf
-        latest_s = min(latest.sent_s, latest.at_s) if latest else -inf
+        void_s = latest.overrules_s if latest else -inf
         begun, called = (
             bisect_right(self.plan, until_s, key=lambda each: each.start.timestamp())
             for until_s in (at_s, at_s + deadline_s)
@@ -141,7 +148,7 @@ class StandingRecord(Struct):
         for each in self.plan[max(begun - 1, 0) : called]:
             sent_s = max(each.start.timestamp() - deadline_s, each.ordered_at.timestamp())
             limit_w = inf if each.limit_mw is None else each.limit_mw * 1e6
-            if limit_w < latest_w and (sent_s >= latest_s or (latest and latest.by_plan)):
+            if limit_w < latest_w and sent_s >= void_s:
                 return limit_w, sent_s
         return None
 

@@ -52,3 +52,10 @@ def test_limits_by_hand_leave_a_counting_sender_its_next_number(live):
         assert send(live, number, 0.95 - n / 50, **terms).result == "accepted"
         assert shown(live).turn == (turn or 0)
     assert send(live, 0, 0.8, turn=3).result == "superseded"
+
+
+def test_a_planned_limit_that_was_overruled_does_not_come_back_with_the_next(live):
+    plan(live, 1, (6, 0.75), (30, 0.9))
+    live.wait(10)
+    send(live, 1, None), live.wait(25)
+    assert shown(live).latest.limit_mw == pytest.approx(0.9 * live.load_mw)

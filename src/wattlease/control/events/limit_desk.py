@@ -6,6 +6,7 @@ the log has it, so no later leader can be under the impression that more is allo
 
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -103,7 +104,9 @@ class LimitDesk:
 
     def _planned(self, record: StandingRecord, snapshot: SiteSnapshot) -> TakenLimit | None:
         if planned := record.planned_at(self._clock.seconds(snapshot.now)):
-            return replace(self._limit(record, record.next_turn, *planned, snapshot), by_plan=True)
+            limit = self._limit(record, record.next_turn, *planned, snapshot)
+            void_s = record.latest.overrules_s if record.latest else -inf
+            return replace(limit, by_plan=True, overruled_s=void_s)
         return None
 
     def _default(self, record: StandingRecord, snapshot: SiteSnapshot) -> TakenLimit | None:
