@@ -24,6 +24,7 @@ def doubt_servers(
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
     state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
     state.roll_call.revision = state.inventory.number if state.inventory else None
+    state.roll_call.has_doubts = True
     state.access.doubt()
     state.asleep = dict.fromkeys(state.asleep, "waking")
     if state.memory.catch_ups:  # They may have ended, and then their targets bind again.

@@ -30,6 +30,7 @@ class TokenHandler:
         """Tokens whose revocation is in the log, not yet applied. Nothing of theirs may follow."""
         self.hears_stores = True
         """A file's token may have been revoked too. It waits only if anyone can find that out."""
+        self.doubts_all: Callable[[], bool] = bool
 
     def check(self, caller: Caller) -> None:
         if caller.token and caller.token not in self._state.tokens:
@@ -37,7 +38,8 @@ class TokenHandler:
         if caller.token in self._revoking:
             raise ProblemError("unavailable", "this token is being revoked")
         doubted = self._state.doubted
-        if caller.token in doubted or (caller.token and doubted and self.hears_stores):
+        doubts_all = (doubted and self.hears_stores) or self.doubts_all()
+        if caller.token in doubted or (caller.token and doubts_all):
             why = "the log was restored, and the stores have yet to say which tokens were revoked"
             raise ProblemError("unavailable", why)
 

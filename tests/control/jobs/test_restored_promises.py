@@ -11,6 +11,7 @@ from wattlease.model.access import Identity
 from wattlease.model.api import Caller
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Workload
+from wattlease.persistence import backups
 from wattlease.replication.access import TokenCreated
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
@@ -246,3 +247,20 @@ def test_a_job_that_only_the_stores_know_keeps_its_team():
     site.crash(server)
     site.world.run_for(25)
     assert (site.job("job")["team"], site.audit().count("job found")) == ("ml", 1)
+
+
+def as_if_from_format_5(monkeypatch):
+    replay = backups.replay
+    monkeypatch.setattr(backups, "replay", lambda *args: replace(replay(*args), format=5))
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        test_a_lost_change_of_halls_closes_offers_until_it_is_applied_to_the_busy_server,
+        test_a_revoked_token_works_at_no_time_after_a_restore,
+    ],
+)
+def test_a_backup_from_before_the_upgrade_is_doubted_as_much(test, monkeypatch):
+    as_if_from_format_5(monkeypatch)
+    test()

@@ -134,7 +134,8 @@ class RollCaller:
     def _lost_change(self) -> SiteDiff | None:
         """From the restored inventory to a later one on the stores, until a file is applied."""
         roll_call, paper, site = self._state.roll_call, self._papers.newest, self._inventory.site
-        if roll_call is None or roll_call.revision is None or paper.revision <= roll_call.revision:
+        revision = roll_call and roll_call.doubted_revision(self.allocations.ledger.revision)
+        if revision is None or paper.revision <= revision:
             return None
         if paper is not self._compared:
             self._compared = paper
@@ -176,6 +177,13 @@ class RollCaller:
         elif isinstance(change, entries.InstanceFound | entries.JobFound):
             for job in jobs:
                 self.copy_manager.survey(job)
+
+    def doubts_tokens(self) -> bool:
+        """For a log that was restored in format 5, and so cannot list the tokens in doubt."""
+        if (roll_call := self._state.roll_call) is None or roll_call.has_doubts:
+            return False
+        lost = self._papers.revoked - self._state.access.revoked.keys()
+        return bool(lost) or not self.copy_manager.knows_former_inventory()
 
     def _revoke_again(self) -> bool:
         """Log the revocations that only the stores know. True once none is left."""
