@@ -412,6 +412,20 @@ def test_a_higher_priority_supersedes_a_lower_for_as_long_as_it_lasts(own_priori
     assert ven.owes == FIRST
 
 
+@pytest.mark.parametrize(("senior_from_s", "said"), [(0, True), (200, False)])
+def test_what_a_cancelled_event_had_replaced_whole_is_taken_up_after_a_restart(senior_from_s, said):
+    """One that was due before the senior began was not replaced then, and is simply late."""
+    ven, junior = Ven(), version(0, 6, priority=2)
+    senior = rival(0, 8, begin_s=senior_from_s, each_s=900)
+    ven.hears(senior, *[junior] * said)
+    ven.restart()
+    answers = ven.hears(
+        rival(1, 8, begin_s=senior_from_s, each_s=900, status="cancelled"), junior, at_s=300
+    )
+    assert answers["e"] is said
+    assert target_at(ven.owes, 400) == (32 if said else 38)
+
+
 def test_a_higher_priority_that_asks_for_nothing_supersedes_too(ven):
     ven.hears(version(0, 6), rival(0, 0))
     assert ven.owes == CUT

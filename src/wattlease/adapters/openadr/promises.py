@@ -159,7 +159,10 @@ class Promise:
         senior = [other for other in earlier if other.terms and other.terms.supersede(terms)]
         replaced = [other.terms.span for other in senior if other.terms]
         wanted, at_issue = windows(terms, replaced, now), windows(terms, replaced, terms.issued)
-        if never_held and not has_opt_in and any(it.ramp.due <= now for it in at_issue):
+        # What is now let go may have replaced it whole, in which case the log has no trace of it.
+        held = [part.due for other in earlier if other.lets_go for part in other.live]
+        unheld = (it.ramp.due for it in at_issue if not any(x <= it.ramp.due for x in held))
+        if never_held and not has_opt_in and any(due <= now for due in unheld):
             return self._opt_out(dispatch, "its target was due before it was seen")
         made = None if self._windows is None else [w for w in self._windows if w.step.end > now]
         if self._editing or wanted != made:
