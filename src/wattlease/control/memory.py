@@ -80,7 +80,6 @@ from wattlease.ledger.entries import (
     SwingsSeen,
 )
 from wattlease.ledger.memory import (
-    MEMORY_FROM_FORMAT,
     GrantedStart,
     LoggedCatchUp,
     Preparations,
@@ -112,10 +111,6 @@ class Memory:
         halls = None, *inventory.site.halls
         self.inherited_offers = tuple(x for x in logged.offers if x.hall in halls)
         self.inherited_catch_ups = tuple(logged.catch_ups or ())
-
-    @property
-    def is_logged(self) -> bool:
-        return self._ledger.state.format >= MEMORY_FROM_FORMAT
 
     def act_for(self, event: str, more: Preparations) -> None:
         """Call it before the deed, so that no log has the deed without it."""
