@@ -79,7 +79,8 @@ def test_a_halls_limit_that_has_sunk_the_baseline_is_not_taken_off_it_again():
     assert_delivers(live, "r")
 
 
-def test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back():
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back(fails_over):
     live = LiveSite(12, layout={"halls": 3, "ramp_mw_per_min": 0.03})
     terms = StandingLimitRequest("feed", 0.011, 10, hall="0")
     assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
@@ -88,5 +89,8 @@ def test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back():
     live.wait(25)
     live.ask(api.CancelStandingLimit("feed"))
     live.wait(1)
+    if fails_over:
+        live.cluster.leader().kill()
+        live.wait(4)
     refused = live.event("e", 8, 60, hall="1", drop_mw=0.01)
     assert refused.result == "refused" and "reserve 'r'" in refused.reason

@@ -10,6 +10,7 @@ from wattlease.control.power.footprints import Returning
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
+from wattlease.ledger.restoring import RECOVERED
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 
@@ -17,7 +18,7 @@ from wattlease.model.timing import LeaseTime
 class Returns:
     """An event stays open in the log until its power is back, so every leader knows of it.
 
-    Only the leader under which a standing limit ends knows of that.
+    A standing limit does not, so a new leader looks for those that have lately ended.
     """
 
     def __init__(self, ledger: Ledger, history: History, commitments: Commitments) -> None:
@@ -26,7 +27,7 @@ class Returns:
         self._ended: dict[str, Limit] = {}
         self._known: dict[str, tuple[Returning, LeaseTime]] = {}
         """By title, with the last time at which its power was not back."""
-        self._bands: dict[str, Limit] = {}
+        self._bands: dict[str, Limit] | None = None
         """The standing limits, and those that have ended since their halls were last free."""
 
     def at(self, snapshot: SiteSnapshot) -> tuple[Returning, ...]:
@@ -36,7 +37,7 @@ class Returns:
             ended = (self._last_ended(event, snapshot) for event in events.values())
             self._ended = {limit.id: limit for limit in ended if limit}
         over = [(x, bool(events[x.id].departures)) for x in self._ended.values() if x.id in events]
-        for limit, has_parked in (*over, *((x, False) for x in self._ended_bands(now))):
+        for limit, has_parked in (*over, *((x, False) for x in self._ended_bands(snapshot))):
             before, _ = self._known.get(limit.title, (None, LONG_AGO))
             back_to_w = self._lowest_lately_w(limit, snapshot)
             if before and abs(before.limit.end - limit.end) < 1:
@@ -46,7 +47,10 @@ class Returns:
         self._known = {x: its for x, its in self._known.items() if now < its[1] + BASELINE_S}
         return tuple(returning for returning, _ in self._known.values())
 
-    def _ended_bands(self, now: LeaseTime) -> list[Limit]:
+    def _ended_bands(self, snapshot: SiteSnapshot) -> list[Limit]:
+        now = snapshot.now
+        if self._bands is None:
+            self._bands = self._inherited_bands(snapshot)
         live = {x.id: x.limit for x in self._commitments.standby.bands if x.limit.start < now}
         ended = {
             name: replace(limit, end=min(limit.end, now))
@@ -55,6 +59,16 @@ class Returns:
         }
         self._bands = live | ended
         return list(ended.values())
+
+    def _inherited_bands(self, snapshot: SiteSnapshot) -> dict[str, Limit]:
+        halls, now_s = (None, *snapshot.inventory.site.halls), snapshot.calendar_s
+        return {
+            name: self._commitments.moving.band(record, snapshot.now).limit
+            for name, record in self._ledger.state.standing_limits.items()
+            if record.taken
+            and now_s - RECOVERED.total_seconds() < record.end_s <= now_s
+            and record.request.hall in halls
+        }
 
     def _last_ended(self, event: EventRecord, snapshot: SiteSnapshot) -> Limit | None:
         """Its deepest target, if it has been eased, cancelled or run to its end."""
