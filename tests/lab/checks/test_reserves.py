@@ -5,13 +5,14 @@ from msgspec.structs import replace
 
 from tests.lab.checks.test_checks import Run
 from wattlease.model.presets import PRESETS
-from wattlease_lab.checks import judge
+from wattlease_lab.checks import completeness, judge
 from wattlease_lab.checks.findings import Expected, Finding
 from wattlease_lab.checks.programs import rule_results
 from wattlease_lab.record import (
     EventAnswer,
     EventSent,
     GridFrequency,
+    RequestFailed,
     ReserveAnswer,
     ReserveCalled,
     ReserveSent,
@@ -158,3 +159,11 @@ def test_a_rehearsal_that_never_reached_its_booking_says_why():
 def test_a_second_fall_must_fire_it_again(again_mw, rules):
     falls = [(19, 50), (21, 49.4), (22, 50), (59, 50), (61, 49.4), (62, 50)]
     assert Reserved(falls).drop(2.04, 20, 43).drop(again_mw, 60, 83).rules() == rules
+
+
+@pytest.mark.parametrize(("code", "excusable"), [("conflict", True), ("internal", False)])
+def test_a_fault_can_excuse_a_late_call_only_for_finding_its_period_over(code, excusable):
+    run = Reserved().drop(2.04, 20, 60)
+    run.lines += [ReserveCalled(89, "r"), RequestFailed(92, "r", code, "")]
+    [failure] = [x for x in completeness.check(run.record(), run.terms) if "failed" in x.message]
+    assert (failure.miss is not None) is excusable
