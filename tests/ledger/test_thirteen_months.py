@@ -170,6 +170,19 @@ def test_an_old_firing_goes_only_with_the_reserve_that_shows_it(few_are_kept):
     assert list(site.ledger.state.events) == ["long.1", "newest.1"]
 
 
+def test_a_reserve_that_was_cancelled_lately_stays_for_its_statement(few_are_kept):
+    site = Trader()
+    site.at -= KEPT_DAYS * DAY
+    site.pass_hours(24 * KEPT_DAYS + 2)
+    for name in ("cancelled", "newest"):
+        site.reserve(name, site.at, DAY)
+    site.pass_hours(1)
+    site.log(entries.ReserveCancelled("cancelled"))
+    site.pass_hours(48)
+    assert list(site.ledger.state.reserves) == ["cancelled", "newest"]
+    assert len(site.statement().reserves) == 2
+
+
 def test_a_fleet_forgets_its_events_by_age_too(few_are_kept):
     ledger = FleetLedger(FleetState())
     for day in range(600):

@@ -25,6 +25,10 @@ class Booking(Protocol):
     def never_stood(self) -> bool:
         """It was refused, or cancelled before it began, so no statement lists it."""
 
+    @property
+    def end(self) -> datetime | None:
+        """Of one that stood: its cancel, or else its own end, if it has one."""
+
     def is_live(self, at: datetime) -> bool: ...
 
 

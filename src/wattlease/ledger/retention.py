@@ -33,8 +33,7 @@ def forget_expired(state: State, events: EventBook) -> None:
     if len(state.hours) < KEPT_HOURS:
         return
     before = datetime.fromtimestamp(state.hours[0].number * HOUR_S, UTC)
-    ends = [x.cancelled_at or x.periods[-1][1] for x in _forget_ended(state.reserves, before)]
-    ends += [x.end or before for x in _forget_ended(state.standing_limits, before)]
+    ends = _forget_ended(state.reserves, before) + _forget_ended(state.standing_limits, before)
     shown = {firing.event for reserve in state.reserves.values() for firing in reserve.firings}
     gone = events.forget_ended(before, but=shown)
     for name in {event.schedule for event in gone if event.schedule} & state.schedules.keys():
@@ -49,6 +48,11 @@ def latest(so_far: datetime | None, ends: list[datetime]) -> datetime | None:
     return max([so_far, *ends] if so_far else ends, default=None)
 
 
-def _forget_ended(bookings: dict[str, Booked], before: datetime) -> list[Booked]:
+def _forget_ended(bookings: dict[str, Booked], before: datetime) -> list[datetime]:
+    """Returns when those that went had ended."""
     older = [name for name, booking in bookings.items() if not booking.never_stood][:-KEPT_BOOKINGS]
-    return [bookings.pop(name) for name in older if not bookings[name].is_live(before)]
+    ends = {name: bookings[name].end for name in older if not bookings[name].is_live(before)}
+    gone = {name: end for name, end in ends.items() if end and end <= before}
+    for name in gone:
+        del bookings[name]
+    return list(gone.values())
