@@ -134,7 +134,8 @@ class RollCaller:
     def _lost_change(self) -> SiteDiff | None:
         """From the restored inventory to a later one on the stores, until a file is applied."""
         roll_call, paper, site = self._state.roll_call, self._papers.newest, self._inventory.site
-        revision = roll_call and roll_call.doubted_revision(self.allocations.ledger.revision)
+        in_force = self.allocations.ledger.revision
+        revision = roll_call.doubted_revision(in_force) if roll_call else None
         if revision is None or paper.revision <= revision:
             return None
         if paper is not self._compared:
