@@ -36,3 +36,16 @@ def test_one_that_leaves_enough_load_is_armed_at_its_release():
     assert_delivers(live, "r")
     assert until_armed(live)[1] < 0.5
     assert_delivers(live, "r")
+
+
+def test_one_that_is_called_whenever_it_reads_armed_leaves_another_whole():
+    live = LiveSite()
+    take_offer(live, "r", 0.25, deadline_s=2, hold_s=12)
+    take_offer(live, "other", 0.95, deadline_s=2, hold_s=12)
+    live.wait(2)
+    for _ in range(2):
+        assert_delivers(live, "r")
+        until_armed(live)
+    live.ask(api.CallReserve("r", "last"))
+    live.wait(10)
+    assert_delivers(live, "other")
