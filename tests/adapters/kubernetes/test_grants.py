@@ -160,6 +160,24 @@ def test_a_pod_whose_clock_cannot_be_put_back_is_granted_and_run_at_full_speed(c
     assert world.specs()["g1"].pause == "slice"
 
 
+def refused_a_loan(world):
+    job = {"metadata": {"uid": "x", "name": "x"}, "spec": {"activeDeadlineSeconds": 100}}
+    world.jobs["x"] = msgspec.convert(job, BatchJob)
+    world.failures["x"] = KubeRefusalError(403, "denied by a policy")
+    return owned("Job")
+
+
+@pytest.mark.parametrize("clock", [lambda world: cron_run(world, "Replace"), refused_a_loan])
+def test_such_a_pod_thaws_none_of_its_gang_while_it_waits_at_the_gate(clock):
+    world = full_world()
+    world.arm_reserve()
+    before, world.cluster.grants = world.registrations(), 0
+    world.add("timed", **clock(world), **gang("g1"))
+    world.run(10)
+    assert world.gated() == {"timed"} and world.cluster.questions[-1].full_speed
+    assert world.registrations() == before
+
+
 def test_such_a_pod_of_another_namespace_takes_no_node_that_a_promise_needs():
     world = full_world()
     world.arm_reserve()

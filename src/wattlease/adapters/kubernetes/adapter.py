@@ -135,10 +135,13 @@ class PodPass:
         hurried = self._lend(TimedJobs(jobs, ours, waiting), busy, needed is not None, now)
         if needed is None or hurried is None:
             return
-        hurried |= unlendable_by_nature(ours, jobs, mirrors.cron_jobs.current())
+        cron_jobs = mirrors.cron_jobs.current()
+        hurried |= unlendable_by_nature(ours, jobs, cron_jobs)
         with trying("register_jobs", now):
             sizes = {name: Processors.of(node.status.allocatable) for name, node in nodes.items()}
-            self._register(placed, sizes, hurried, needed, now)
+            # A pod with no node yet may have had no grant, and so must not thaw its gang.
+            thawed = self._deadlines.unlent(placed) | unlendable_by_nature(placed, jobs, cron_jobs)
+            self._register(placed, sizes, thawed, needed, now)
         with trying("admit_pods", now):
             started = placed + self._starts.granted(unplaced)
             questions = StartQuestions(self._site, nodes, started, hurried)

@@ -119,7 +119,11 @@ class JobDeadlines:
             elif self._is_running_out(job, bool(events), now):
                 self._given_up.add(uid)
         self._lost.keep_only({uid: float(at) for uid, at in paid_until.items()}, now)
-        return {facts.gang for uid in self._given_up for facts in timed.pods_of[uid]}
+        return self.unlent([facts for own in timed.pods_of.values() for facts in own])
+
+    def unlent(self, pods: list[PodFacts]) -> set[str]:
+        """The gangs of those of these pods whose Job the last pass could not lend time."""
+        return {x.gang for x in pods if x.pod.owner and x.pod.owner.uid in self._given_up}
 
     def _loan(self, job: BatchJob, events: Sequence[HoldSpan], now: float) -> JobLoan | None:
         """What is due now. Time that it has lost comes first out of what it was lent ahead."""
