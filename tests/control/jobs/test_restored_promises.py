@@ -9,6 +9,7 @@ from tests.control.live import LiveSite
 from wattlease.model import api
 from wattlease.model.access import Identity
 from wattlease.model.api import Caller
+from wattlease.model.jobs import JobSpec
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Workload
 from wattlease.persistence import backups
@@ -264,3 +265,18 @@ def as_if_from_format_5(monkeypatch):
 def test_a_backup_from_before_the_upgrade_is_doubted_as_much(test, monkeypatch):
     as_if_from_format_5(monkeypatch)
     test()
+
+
+def test_the_file_that_was_in_force_is_accepted_though_an_ended_job_had_another_workload():
+    live = BackedUp(2, jobs=())
+    work, site = live.cluster.site.workloads[0], live.cluster.site
+    live.change(workloads=(work, replace(work, name="old")))
+    live.ask(api.SubmitJob("job", JobSpec("old", pause="freeze")))
+    live.wait(5)
+    live.back_up()
+    live.ask(api.CancelJob("job"))
+    live.wait(20)
+    last = {"workloads": (work,), "ramp_mw_per_s": site.ramp_mw_per_s / 2}
+    live.change(**last)
+    live.restore(12)
+    assert live.apply(**last).refusals == []

@@ -167,8 +167,10 @@ class RollCaller:
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
             self._adopt(ranks, everyone and listed)
-        complete = self._salvage(snapshot.now) and self._accounted.all() and listed and revoked
-        if complete and self._recover() and self._write_off(snapshot):
+        complete = self._salvage(snapshot.now) and self._accounted.all() and revoked
+        if complete and not (listed or self._state.roll_call.unlisted or self.missing()):
+            self._write_off(snapshot)  # Or jobs that had ended could keep the right file out.
+        elif complete and listed and self._recover() and self._write_off(snapshot):
             called = entries.RollCalled(tuple(self._papers.unknown()), self._papers.token_ceiling)
             self.decisions.decide("roll call", called)
 
