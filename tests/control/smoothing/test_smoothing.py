@@ -10,6 +10,7 @@ from wattlease.cli import status as status_text
 from wattlease.cli.event_text import render_event
 from wattlease.cli.terminal import print_text
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease.model.privacy import HIDDEN, visible
 from wattlease.model.swing_views import SMOOTHED
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
@@ -133,3 +134,15 @@ def test_the_errors_of_meters_are_not_taken_for_a_fast_swing_that_needs_ever_low
         live.wait(5)
         assert live.snapshot().smoothed.trough_w[0] > 0.94 * 4800
     assert live.snapshot().step_w.max() > 0.015 * 4800, "one scout's meter may be off by more"
+
+
+def test_a_smoothed_jobs_time_limit_runs_out_but_not_before_it_has_had_its_time():
+    kinds = (replace(GPU, count=NODES, min_cap_w=3000),)
+    layout = {"smooth": True, "ramp_mw_per_s": LIMIT_W / 1e6}
+    live = LiveSite(layout=layout, physics=SOUND, server_types=kinds, workloads=(SWINGS,), jobs=())
+    spec = JobSpec("swings", servers=NODES, time_limit_s=30)
+    live.ask(api.SubmitJob("timed", spec))
+    live.wait(60)
+    assert live.ask(api.GetJob("timed")).why == SMOOTHED
+    live.wait(200)
+    assert "time limit" in live.ask(api.GetJob("timed")).why

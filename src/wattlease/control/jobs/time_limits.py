@@ -35,6 +35,8 @@ FREE_CAP = 0.99
 """A cap at this share of a job's peak holds nothing back: the peak is no better known."""
 CLEAR_OF_CAP = 0.95
 """A server at its cap reads above this share of it, whatever its meter's error."""
+STEEPEST_SLOWDOWN = 2.0
+"""Speed is taken to fall no faster than this power of a job's share of its draw above idle."""
 UNLOGGED_S = 30.0
 """Format 2 logged the time that events cost a job up to this late."""
 SAME_S = 1e-3
@@ -57,7 +59,8 @@ class TimeKeeper:
         self._token = np.zeros(count, np.uint32)
         self._left_s, self._logged_s, self._unheld_end_s = np.zeros((3, count))
         self._logged_at_s = np.full(count, NEVER)
-        self._held_at = np.full(count, now)
+        self._held_at, self._slowed_at = np.full((2, count), now)
+        """When it was last held back at all, and when by anything but smoothing."""
         self._told_at = np.full(count, LONG_AGO)
         self._counted_s = self.allocations.ledger.state.counted_s
         self._watched_at, self._log_at = LONG_AGO, now
@@ -78,12 +81,19 @@ class TimeKeeper:
         since, self._watched_at = self._watched_at, now
         if not len(heads := self._heads()):
             return
-        self._held_at[heads[_held(snapshot, holding)[snapshot.units.row[heads]]]] = now
-        free = self._held_at[heads] < since - site.ratings.cap_settle_s
+        rows, settled_at = snapshot.units.row[heads], since - site.ratings.cap_settle_s
+        self._held_at[heads[_held(snapshot, holding, snapshot.inventory.peak_w)[rows]]] = now
+        pace = (free := self._held_at[heads] < settled_at).astype(float)
+        if len(snapshot.smoothed.servers):  # That may last for ever, so the limit cannot wait.
+            self._slowed_at[heads[_held(snapshot, holding, snapshot.most_cap_w)[rows]]] = now
+            only_smoothed = ~free & (self._slowed_at[heads] < settled_at)
+            pace[only_smoothed] = _least_smoothed_speed(snapshot)[rows[only_smoothed]]
+        else:
+            self._slowed_at[heads] = self._held_at[heads]
         # After a longer gap, a lease may have lapsed and been renewed unseen.
         if now - since <= site.timing.silent_s:
             self._counted_s += now - since
-            self._left_s[heads[free]] -= now - since
+            self._left_s[heads] -= pace * (now - since)
         self._forecast(heads, now)
         self._end(heads[(self._left_s[heads] <= 0) & ~self.allocations.stopping[heads]])
         if now >= self._log_at:
@@ -126,6 +136,7 @@ class TimeKeeper:
             left_s = job.left_s - max(self._counted_s - at_s, 0.0)
         self._token[head], self._left_s[head], self._held_at[head] = job.token, left_s, now
         self._unheld_end_s[head], self._told_at[head] = unheld_end_s, LONG_AGO
+        self._slowed_at[head] = now
 
     def _end_s(self, heads: Ints | int, now: LeaseTime) -> Floats:
         soonest_s = self.clock.seconds(now) + self._left_s[heads]
@@ -168,13 +179,26 @@ class TimeKeeper:
         return TimeLeft(number, token, float(self._left_s[head]), self._counted_s if free else None)
 
 
-def _held(snapshot: SiteSnapshot, holding: Mask) -> Mask:
-    """By job: whether any server of its may be capped, paused, sliced, held or not yet going."""
+def _least_smoothed_speed(snapshot: SiteSnapshot) -> Floats:
+    """By job: its speed under smoothing's lowest cap, if it wanted its servers' whole peak."""
+    inventory, units = snapshot.inventory, snapshot.units
+    share = (snapshot.most_cap_w - inventory.idle_w) / (inventory.peak_w - inventory.idle_w)
+    least = np.ones(units.count)
+    at = snapshot.smoothed.servers[snapshot.has_job[snapshot.smoothed.servers]]
+    np.minimum.at(least, units.row[at], share[at].clip(0))
+    return least**STEEPEST_SLOWDOWN
+
+
+def _held(snapshot: SiteSnapshot, holding: Mask, most_w: Floats) -> Mask:
+    """By job: whether any server of its may be capped, paused, sliced, held or not yet going.
+
+    A cap of `most_w` does not count.
+    """
     phase, draws = snapshot.phase, snapshot.draws
     going = snapshot.run & ((phase == Phase.RUNNING) | ((phase == Phase.SAVING) & ~holding))
     # A job may want more than it ever has, so a cap at its peak is harmless only while it is under.
     clear = snapshot.estimate_w < CLEAR_OF_CAP * snapshot.cap_w
-    wanted_w = np.where(clear, draws.high_w, snapshot.inventory.peak_w)
+    wanted_w = np.where(clear, draws.high_w, snapshot.inventory.peak_w).clip(max=most_w)
     going &= (snapshot.cap_w >= FREE_CAP * wanted_w) | draws.capless
     free = (going | (phase == Phase.DONE)) & snapshot.responsive & snapshot.current
     return snapshot.units.tally(~free) > 0
