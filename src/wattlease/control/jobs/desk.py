@@ -54,7 +54,8 @@ class JobDesk:
         self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions)
         found_off = self.instances.switched_off
         self.sleep = SleepManager(*site, grants, agendas, ramp, decisions, outbox, found_off)
-        shown = self.instances, self.checkpoints, seen, self.placement.held_by, probed
+        waits = self.placement.held_by, self.evacuation.drain_waits_for
+        shown = self.instances, self.checkpoints, seen, *waits, probed
         self.requests = JobRequestHandler(
             inventory, ledger, allocations, grants, copies, commitments, agendas, rng, *shown
         )

@@ -27,6 +27,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStaying
 from wattlease.ledger.memory import Preparations
+from wattlease.ledger.records import JobRecord
 from wattlease.model.timing import LeaseTime
 
 EVERY_S, WHILE_KEPT_S = 0.5, 2.0
@@ -60,6 +61,7 @@ class Evacuation:
         self.promised = PromisedParking(self.commitments, self.agendas.governor, count)
         self._leaving_since = np.full(count, NEVER)
         self._ticked_at = LONG_AGO
+        self._drains_wait: dict[int, str] = {}
         self._memory = self.commitments.memory
         self.sleepy: Mask = self._kept_asleep()
         """The servers to switch off whenever they are empty."""
@@ -73,6 +75,10 @@ class Evacuation:
     def staying_parked(self) -> Collection[int]:
         """The jobs that were parked for an event's sake, where no promise needed that."""
         return {job for done in self._memory.acting.values() for job in done.parked}
+
+    def drain_waits_for(self, job: JobRecord) -> str:
+        """What kept it on a drained server at the last look; nothing if it was not looked at."""
+        return self._drains_wait.get(job.number, "")
 
     def needs(self, snapshot: SiteSnapshot, server: int) -> bool:
         """Whether some event would keep a job that is parked from this server away."""
@@ -91,7 +97,7 @@ class Evacuation:
         return now - self._ticked_at >= (WHILE_KEPT_S if at_rest else EVERY_S)
 
     def tick(self, snapshot: SiteSnapshot, resting: Mask) -> None:
-        self._ticked_at = snapshot.now
+        self._ticked_at, self._drains_wait = snapshot.now, {}
         # A job whose saves fail is tried ever less often where it is, and leaves once one works.
         drained = self.allocations.withdrawn & snapshot.allocations.movable
         drained &= ~snapshot.allocations.saves_fail
@@ -130,13 +136,16 @@ class Evacuation:
         for _, job in queue.jobs_in(
             np.flatnonzero(queue.heard & (snapshot.units.tally(drained) > 0))
         ):
-            if (
-                queue.has_room(job)
-                and (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None
-            ):
+            if not queue.has_room(job):
+                self._drains_wait[job.number] = "its turn at the stores"
+            elif (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None:
                 queue.send(job, "moved", hall)
                 if capacity.has_judged_enough:
                     break
+            elif capacity.is_needed_by_a_reserve(job):
+                self._drains_wait[job.number] = "a time when the reserves can spare its load"
+            else:
+                self._drains_wait[job.number] = "free servers, and room under commitments"
 
     def _may_act_for(self, limit: Limit, agenda: Agenda) -> bool:
         """Moves and parks lengthen an event's footprint at both ends, so the gate is asked."""
