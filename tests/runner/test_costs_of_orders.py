@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, exit_code, job_python, refusal, scan, snapshot
+from tests.runner.harness import eventually, exit_code, job_python, refusal, scan, snapshot, stop
 from tests.runner.test_habits import MATURE, job, kept, starts, tell
 from tests.runner.test_owners_check import SAVES_TWICE, STEP, rehearsed
 from wattlease.model.jobs import Shard
@@ -147,6 +147,29 @@ def test_an_independent_rank_that_is_done_asks_for_a_checkpoint_until_one_is_log
     assert kept(gang[1], "done") and starts(gang[0], 2) and scan(gang[1]).wants_save
     gang[1].acknowledge(1)
     eventually(lambda: not scan(gang[1]).wants_save)
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_it_says_so_though_another_ranks_server_is_lost(yard, lost):
+    spec = job(yard, "listen(); wait(); save('done')", files=("*",), servers=2, independent=True)
+    gang = yard.launch_gang(spec)
+    assert all(starts(runner, 1) for runner in gang)
+    stop(gang[lost])
+    (yard.work("ba"[lost]) / "stop").touch()
+    assert eventually(lambda: scan(gang[1 - lost]).wants_save)
+
+
+def test_a_rank_that_the_log_knows_to_be_done_is_not_run_and_the_rest_are_still_saved(yard):
+    body = "listen(); wait(); save('state' if told else 'done')"
+    spec = job(yard, body, files=("*",), servers=2, independent=True)
+    gang = [yard.runner(name) for name in "ab"]
+    for rank, runner in enumerate(gang):
+        runner.launch(replace(yard.start(spec, rank), done=rank == 1))
+    starts(gang[0], 1)
+    gang[0].save(1, hold=False)
+    assert kept(gang[0]) == "saved" and snapshot(gang[1], 1) and starts(gang[0], 2)
+    (yard.work("a") / "stop").touch()
+    assert [exit_code(runner) for runner in gang] == [0, 0] and "ready" not in gang[1].log(1)
 
 
 def test_a_rank_that_fails_meanwhile_stays_until_that_checkpoint_is_logged(yard):

@@ -4,7 +4,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -87,6 +87,8 @@ class GangMember:
         self._attempted = self.status.left
         self.confers = False
         """It has met a gang in which every rank knows the meetings that came after 0.5.0."""
+        self.while_meeting: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Entered for each wait for the other ranks."""
         self._seated = False
         self._resumed: int | None = None
         self._held_in: int | None = None
@@ -175,7 +177,8 @@ class GangMember:
             if GangMember._present is not None:
                 GangMember._present._leave_meeting()
             self._meeting, GangMember._present = self._join(), self
-        wish = Proposal(*self._meeting.maximum(own._replace(pause=own.pause or CONFERS)))
+        with self.while_meeting():
+            wish = Proposal(*self._meeting.maximum(own._replace(pause=own.pause or CONFERS)))
         self.confers |= wish.pause == CONFERS and not isinstance(self._meeting, meeting.Alone)
         return wish._replace(pause=max(wish.pause, 0))
 

@@ -26,6 +26,7 @@ BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
 WENT_BACK_FROM_FORMAT = 6
 SAME_DUMP_FROM_FORMAT = 6
+DONE_RANKS_FROM_FORMAT = 6
 
 
 def is_next_revision(old: JobSpec, new: JobSpec) -> bool:
@@ -182,6 +183,8 @@ class JobBook:
                 job.saves_fail = True
             case entries.WentBack(token=job.token), "running" | "leaving" | "stopping":
                 self._note_loss(job, change.why, record)
+            case entries.RankFinished(token=job.token), _ if not job.over:
+                job.done_ranks = tuple(sorted({*job.done_ranks, change.rank}))
             case entries.Rehearsed(token=job.token), "running" | "leaving" | "stopping":
                 job.rehearsal = "passed" if change.passed and not job.is_never_told else "failed"
                 if job.state == "leaving" and job.is_never_told:
@@ -277,6 +280,7 @@ class JobBook:
         job.state = state
         if job.finished and job.kept_until is None:
             job.checkpoint = job.previous = None
+            job.done_ranks = ()
         if job.finished:
             job.asks = 0
             job.failed_on = job.failed_on[-1:] if state == "failed" else ()

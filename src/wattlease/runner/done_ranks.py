@@ -1,21 +1,42 @@
 """Keeping an independent rank that has finished from being run again when another one fails.
 
-Only a checkpoint records that a rank is done. So such a rank asks for one, and a rank that fails
-meanwhile waits for it, since a failure takes the whole gang back to its last checkpoint.
+Such a rank says so, and the leader logs that. It also asks for a checkpoint, which keeps its files.
+A rank that fails meanwhile waits for that, since a failure takes the gang back to its last one.
 """
+
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
 
 from wattlease.job.attendance import GangMember
 from wattlease.model.tasks import WANTS_SAVE_FROM_FORMAT, Start
+from wattlease.runner.check import DONE, CheckResult
 from wattlease.runner.telling import DEADLINE_S
 from wattlease.runner.unmodified import AwakeClock
 
 TRIES = 2
 """A failure waits for this many saves that are refused. Its own torn files may be the cause."""
+LONE_LOOK_S = 0.5
+"""How often a rank looks at its program while it waits for another rank at a meeting."""
+
+
+def read_as_done(_: Path) -> CheckResult:
+    """The check of a rank that the log knows to be done. Its files may be older than that."""
+    return CheckResult(DONE)
 
 
 class DoneRanks:
-    def __init__(self, start: Start, gang: GangMember, clock: AwakeClock) -> None:
-        self._gang, self._clock = gang, clock
+    def __init__(
+        self,
+        start: Start,
+        gang: GangMember,
+        clock: AwakeClock,
+        has_finished: Callable[[], bool | None],
+    ) -> None:
+        """`has_finished` gives None for as long as the program runs."""
+        self._gang, self._clock, self._has_finished = gang, clock, has_finished
         self._independent = start.spec.on_exit is not None and start.spec.on_exit.independent
         self._may_ask = not 0 < start.format < WANTS_SAVE_FROM_FORMAT
         self.handed_in = 0
@@ -25,6 +46,8 @@ class DoneRanks:
         self._awaited = False
         self._failed_s: float | None = None
         self._refusals: set[int] = set()
+        if self._independent and self._may_ask and start.spec.servers > 1:
+            gang.while_meeting = self._looking_alone
 
     def meet(self, done: bool) -> bool:
         """Every rank must call it. Gives whether this one needs a checkpoint."""
@@ -34,6 +57,25 @@ class DoneRanks:
         wants_save = done and self._may_ask and not self.logged
         self._awaited = self._gang.on_any_rank(wants_save)
         return wants_save
+
+    @contextmanager
+    def _looking_alone(self) -> Iterator[None]:
+        """A meeting waits for a lost server for as long as that takes, and the program runs on."""
+
+        def look(*_: object) -> None:
+            if (finished := self._has_finished()) is None:
+                signal.setitimer(signal.ITIMER_REAL, LONE_LOOK_S)
+            elif finished and not self.logged:
+                self._gang.status = replace(self._gang.status, wants_save=True)
+                self._gang.report(self._gang.status.waiting)
+
+        signal.signal(signal.SIGALRM, look)
+        signal.setitimer(signal.ITIMER_REAL, LONE_LOOK_S)
+        try:
+            yield
+        finally:
+            signal.signal(signal.SIGALRM, lambda *_: None)  # One may be on its way.
+            signal.setitimer(signal.ITIMER_REAL, 0)
 
     @property
     def has_failed(self) -> bool:

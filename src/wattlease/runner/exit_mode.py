@@ -17,7 +17,7 @@ from wattlease.job.stuck_saves import STUCK_VARIABLE
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, signal_named
 from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
-from wattlease.runner.done_ranks import DoneRanks
+from wattlease.runner.done_ranks import DoneRanks, read_as_done
 from wattlease.runner.dump_copier import DumpCopier, UnfitCopyError
 from wattlease.runner.folders import CANNOT_START, CHECK_FAILED, KEEPER_LOST
 from wattlease.runner.handlers import HandlerWatch
@@ -58,7 +58,8 @@ class ExitMode:
         self._member = GangMember(environment | as_keeper, 0.0)
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
         self._clock = AwakeClock()
-        self._read = Check(rule.check, environment | {CHECK_VARIABLE: "1"}, self._clock).read
+        check = Check(rule.check, environment | {CHECK_VARIABLE: "1"}, self._clock)
+        self._read = read_as_done if start.done else check.read
         self._copier = DumpCopier(self._files, self._read, self._member, start, self._clock)
         self._program = ProcessTree((), environment, self._clock)
         self._floor = NONE
@@ -81,7 +82,7 @@ class ExitMode:
         """This run of the program has been seen with its handler, once it was past its start."""
         self._tie = why_tied(HERE)
         """Why it would save under another name in any working folder but its first."""
-        self._done = DoneRanks(start, self._member, self._clock)
+        self._done = DoneRanks(start, self._member, self._clock, self._has_finished)
         self._last_exit = 0
         """The order at which the program was last stopped, if its files were handed over."""
         self._saved_after_s = 0.0
@@ -166,6 +167,10 @@ class ExitMode:
                 return None
         return 0 if self._left.progress == DONE else code
 
+    def _has_finished(self) -> bool | None:
+        """None while the program runs. It changes nothing, so it may be asked inside a meeting."""
+        return None if self._program.poll() is None else self._read(HERE).progress == DONE
+
     def _read_what_is_left(self) -> CheckResult:
         """The program has ended, so a check whose storage is away is worth waiting for."""
         until_s = self._clock.now_s + DEADLINE_S
@@ -212,7 +217,7 @@ class ExitMode:
         return CHECK_FAILED
 
     def _begin(self) -> int:
-        restored = self._start.shard is not None
+        restored = self._start.shard is not None or self._start.done
         if not self._rule.check:
             self._launch(self._rule.resume if restored else self._start.spec.command)
             return 0

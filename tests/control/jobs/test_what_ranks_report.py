@@ -1,14 +1,18 @@
 """The leader acts on what a rank says of its own saves, and `job show` passes that on."""
 
 import pytest
+from msgspec.structs import replace
 
-from tests.control.jobs.test_rehearsals import job, running
+from tests.control.events.test_reserves import take_offer
+from tests.control.jobs.test_rehearsals import RULE, job, running
 from tests.control.jobs.test_troubled_saves import fail_over
+from tests.control.live import LiveSite
 from wattlease.model import api
-from wattlease.model.jobs import REHEARSAL_S
+from wattlease.model.jobs import REHEARSAL_S, JobSpec
 from wattlease.model.ports import SaveError
-from wattlease.model.tasks import Failed
+from wattlease.model.tasks import Failed, WantsSave
 from wattlease_lab.plant.server import PlantServer
+from wattlease_lab.scenario.schema import JobGroup
 
 
 @pytest.fixture
@@ -86,3 +90,34 @@ def test_a_program_whose_slow_saves_fail_is_left_to_work_for_most_of_the_time(mo
     live.ask(api.CheckpointJob("j"))
     live.wait(380)
     assert len(began) == 2
+
+
+def test_a_finished_rank_is_not_run_again_though_no_checkpoint_says_so(monkeypatch):
+    def save_nothing(*_):
+        raise SaveError("another rank's server is lost")
+
+    live, rule = LiveSite(4, jobs=()), replace(RULE, independent=True)
+    monkeypatch.setattr(PlantServer, "snapshot", save_nothing)
+    live.ask(api.SubmitJob("j", JobSpec("work", servers=2, checkpoint="exit", on_exit=rule)))
+    live.wait(5)
+    lost, finished = (live.cluster.site.index_of[name] for name in job(live).servers)
+    live.leader.jobs.hear(finished, WantsSave(job(live).token), live.snapshot().now)
+    live.wait(1)
+    fail_over(live)
+    starts, launch = [], PlantServer.launch
+    monkeypatch.setattr(PlantServer, "launch", lambda x, it: starts.append(it) or launch(x, it))
+    failures = live.leader.jobs.instances.failures
+    failures.exited(live.leader.ledger.job_named["j"], [lost], live.snapshot().now)
+    live.wait(20)
+    assert not job(live).checkpoint
+    assert {start.rank: start.done for start in starts} == {0: False, 1: True}
+
+
+def test_a_job_that_a_reserve_keeps_on_a_drained_server_says_so():
+    live = LiveSite(20, jobs=(JobGroup("work", 1, nodes=8),))
+    take_offer(live, "r", 0.95, for_s=600, deadline_s=5)
+    gang = live.ask(api.ListJobs()).items[0]
+    live.ask(api.DrainNode(gang.servers[0]))
+    live.wait(10)
+    assert (stays := live.ask(api.GetJob(gang.id))).token == gang.token
+    assert "drained server waits for a time when the reserves can spare its load" in stays.why

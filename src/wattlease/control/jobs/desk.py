@@ -97,6 +97,7 @@ class JobDesk:
             case tasks.LacksRoom():
                 self.checkpoints.lacks_room(server, reply, now)
             case tasks.WantsSave():
+                self.instances.finished_early(server, reply.token)
                 self.checkpoints.wants_save(server, reply.token, now)
             case tasks.Failed():
                 self.instances.failures.hear(server, reply, now)

@@ -24,7 +24,8 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import has_slices
-from wattlease.ledger.entries import JobStopped, JobStopping, ServersFreed
+from wattlease.ledger.entries import JobStopped, JobStopping, RankFinished, ServersFreed
+from wattlease.ledger.job_book import DONE_RANKS_FROM_FORMAT
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
@@ -102,6 +103,15 @@ class InstanceReconciler:
         elif (proof := self._proofs.get(job.number)) and proof.challenge == reply.challenge:
             proof.missing.discard(server)
             self._conclude(job, proof)
+
+    def finished_early(self, server: int, token: int) -> None:
+        """A checkpoint needs every rank, so the log cannot wait for one to learn of this."""
+        job, in_use = self.allocations.job_on(server), self.allocations.ledger.state.format
+        if job is None or job.token != token or in_use < DONE_RANKS_FROM_FORMAT:
+            return
+        if (rank := job.servers.index(self.inventory.names[server])) not in job.done_ranks:
+            change = RankFinished(job.number, token, rank)
+            self.decisions.decide(change, change)
 
     def switched_off(self, server: int) -> None:
         self._gone_token[server] = self.allocations.token[server]
@@ -265,6 +275,7 @@ class InstanceReconciler:
         if pattern and not has_slices(self.allocations.parts_of(job.spec), then):
             start = replace(start, pattern=None, sliceable=False)
         start = replace(start, owner=JobOwner(job.submitted_by, job.team))
+        start = replace(start, done=rank in job.done_ranks)
         if (saved := job.checkpoint) is None:
             return start
         if not self.copy_manager.fenced(job, now):
