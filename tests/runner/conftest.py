@@ -21,7 +21,7 @@ def yard() -> Iterator[Yard]:
 
 
 HASTY_KEEPER = """
-from wattlease.runner import check, exit_mode, keeper, telling
+from wattlease.runner import bystanders, check, exit_mode, keeper, telling
 {}
 keeper.main()
 """

@@ -372,6 +372,25 @@ class TestBystanders:
         spec = job(yard, f"{body}\nsave('stop'); os._exit(0)")
         assert kept(tell(yard, spec, hold=True, word="launched")) == "saved"
 
+    @pytest.mark.parametrize("servers", [1, 2])
+    def test_one_that_outlived_a_whole_save_does_not_hold_up_a_failed_one(self, yard, servers):
+        body = "listen(); again = os.path.exists('state'); wait(); again and 1 / 0; save()"
+        wrapper = "while :; do date > log; sleep 0.3; done & exec PROGRAM"
+        gang = yard.launch_gang(job(yard, body, wrapper, servers=servers))
+        for number in (1, 2):
+            assert all(starts(runner, number) for runner in gang)
+            gang[0].save(number, hold=False)
+        eventually(lambda: all(runner.log(1).count("ready") == 3 for runner in gang), 120)
+
+    def test_a_program_that_stays_after_its_save_is_not_taken_for_one(self, yard, hasten):
+        hasten("bystanders.LEAST_WAIT_S, bystanders.SAVES_WAITED = 1, 0")
+        body = "listen(); again = os.path.exists('state'); wait(); time.sleep(3 * again)"
+        body += "; Path('state').write_text(str(1 + again)); time.sleep(99)"
+        runner = tell(yard, job(yard, body, RETURNS_AT_ONCE, check="cat state || echo none"))
+        assert kept(runner) == "1" and starts(runner, 2)
+        runner.save(2, hold=True)
+        assert kept(runner, number=2) == "2"
+
     def test_a_file_that_the_program_kept_open_counts_as_written(self, yard):
         body = "f = open('state', 'w'); wait(); time.sleep(2); f.write('saved'); f.close()"
         spec = job(yard, body, "sleep 999 & PROGRAM; exit", stop_file="stop")

@@ -5,11 +5,13 @@ import shlex
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.runner.harness import eventually, fails_its_check, refusal, scan, snapshot
 from tests.runner.test_habits import MAPS_THE_CODE, job, kept, starts, tell
 from tests.runner.test_owners_check import STEP
 from wattlease.job import links
+from wattlease.runner.stateless_ranks import SAVERS_VARIABLE
 
 DUMPS_ON_REQUEST = """
 print("ready", flush=True)
@@ -90,11 +92,41 @@ class TestARankThatPrintsNone:
         assert fails_its_check(gang[1]) and "prints none" in scan(gang[1]).cause
         assert gang[0].snapshot(1) is None and starts(gang[0], 1)
 
-    @pytest.mark.parametrize("ending", ["sys.exit(rank)", "rank and os.abort()", "save('timings')"])
-    def test_a_worker_may_end_with_an_error_or_leave_what_every_rank_does(self, yard, ending):
+    @pytest.mark.parametrize("ending", ["rank and 1 / 0; save()", "rank or save(); 1 / 0"])
+    def test_nor_if_it_ends_with_an_error_before_it_has_written_anything(self, yard, ending):
+        gang = tell(yard, job(yard, f"listen(); wait(); {ending}", servers=2))
+        assert fails_its_check(gang[1]) and f"{SAVERS_VARIABLE}=N" in scan(gang[1]).cause
+        assert scan(gang[1]).rehearsal == "failed", "a healthy gang would fail at each try"
+        assert gang[0].snapshot(1) is None and starts(gang[0], 1)
+
+    def test_nor_whatever_its_exit_code_if_its_owner_says_that_it_has_state(self, yard):
+        spec = job(yard, "listen(); wait(); rank and 1 / 0; save()", MAPS_THE_CODE, servers=2)
+        gang = tell(yard, replace(spec, env={SAVERS_VARIABLE: "2"}))
+        assert fails_its_check(gang[1]) and gang[0].snapshot(1) is None
+
+    @pytest.mark.parametrize("savers", ["1", "2"])
+    def test_its_owners_word_needs_no_second_dump(self, yard, savers):
+        spec = job(yard, DUMPS_ON_REQUEST, servers=2, check=STEP, signal=None)
+        gang = yard.launch_gang(replace(spec, env={SAVERS_VARIABLE: savers}))
+        assert all(starts(runner, 1) for runner in gang)
+        for number in (1, 2):
+            dump(yard, "a", 100 * number)
+            gang[0].save(number, hold=False)
+            assert snapshot(gang[1], number) if savers == "1" else refusal(gang[1], number)
+
+    @pytest.mark.parametrize(
+        ("ending", "env"),
+        [
+            ("sys.exit(rank)", {SAVERS_VARIABLE: "1"}),
+            ("rank and os.abort()", {SAVERS_VARIABLE: "1"}),
+            ("sys.exit(85)", {}),
+            ("save('timings')", {}),
+        ],
+    )
+    def test_a_worker_may_end_with_an_error_or_as_every_rank_does(self, yard, ending, env):
         no_core = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))"
         body = f"{no_core}; listen(); wait(); rank or save(); {ending}"
-        gang = tell(yard, job(yard, body, servers=2))
+        gang = tell(yard, replace(job(yard, body, servers=2), env=env))
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
 

@@ -29,7 +29,7 @@ class DumpCopier:
         self._files, self._read, self._gang, self._clock = files, read, gang, clock
         self._independent = bool(start.spec.on_exit and start.spec.on_exit.independent)
         self._mapped = MappedDumps(files, read, clock)
-        self.stateless = StatelessRanks(gang, files, self._independent or start.shard is not None)
+        self.stateless = StatelessRanks(gang, files, start)
         self._began_with_s = self._work_s = start.progress_s
 
     def work_s(self) -> float:

@@ -16,6 +16,7 @@ from wattlease.job.mailbox import say
 from wattlease.job.stuck_saves import STUCK_VARIABLE
 from wattlease.model.jobs import REHEARSAL_S, ExitCheckpoint, JobSpec, signal_named
 from wattlease.model.tasks import Start
+from wattlease.runner.bystanders import Bystanders
 from wattlease.runner.check import DONE, NONE, Check, CheckResult, objection
 from wattlease.runner.done_ranks import DoneRanks, read_as_done
 from wattlease.runner.dump_copier import DumpCopier, UnfitCopyError
@@ -77,6 +78,7 @@ class ExitMode:
         self._handlers = HandlerWatch(
             self._signal, self._clock, start.rehearsal == "passed", notes.savers
         )
+        self._bystanders = Bystanders(self._member, start.spec.servers == 1, self._clock)
         self._heard_s = 0.0
         self._has_listened = False
         """This run of the program has been seen with its handler, once it was past its start."""
@@ -362,7 +364,10 @@ class ExitMode:
             return code
         own_code = 0 if telling.cut_short else self._program.poll() or 0
         doubt = self._copier.stateless.doubt_of_exit(reading, own_code)
-        if cause := objection(reading, self._floor, rule.independent, member) or doubt:
+        if cause := objection(reading, self._floor, rule.independent, member) or doubt.why:
+            if doubt.lasting:
+                self._verdict.note("failed")
+                member.report(waiting=False)
             say(f"it was told to save and exited with {self._program.poll()}, but {cause}")
             return CHECK_FAILED  # The other ranks wait at the next meeting, until they are stopped.
         if not member.on_any_rank(reading.progress != DONE):
@@ -395,6 +400,7 @@ class ExitMode:
             read,
             self._floor,
             self._clock,
+            self._bystanders,
         )
         member.status = replace(member.status, went_back="")
         self._copier.prepare_for_order()

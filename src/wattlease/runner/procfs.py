@@ -121,8 +121,12 @@ def socket_paths(pid: int) -> list[str]:
     return [row[7] for row in rows if row[7:] and f"socket:[{row[6]}]" in held]
 
 
+def command_line(pid: int) -> bytes:
+    return _read(f"/proc/{pid}/cmdline")
+
+
 def title(pid: int) -> str:
-    return _read(f"/proc/{pid}/cmdline").partition(b"\0")[0].decode(errors="replace")
+    return command_line(pid).partition(b"\0")[0].decode(errors="replace")
 
 
 def status(pid: int) -> dict[str, list[str]]:

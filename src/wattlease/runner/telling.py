@@ -11,6 +11,7 @@ from pathlib import Path
 from wattlease.job.attendance import GangMember
 from wattlease.job.mailbox import say
 from wattlease.model.jobs import ExitCheckpoint, signal_named
+from wattlease.runner.bystanders import Bystanders
 from wattlease.runner.check import DONE, CheckResult, objection
 from wattlease.runner.handlers import HandlerWatch
 from wattlease.runner.unmodified import AwakeClock, ProcessTree, is_shell
@@ -34,11 +35,12 @@ class Telling:
         read: Callable[[], CheckResult],
         floor: float,
         clock: AwakeClock,
+        bystanders: Bystanders,
     ) -> None:
         """Only looks. `read` runs the check on the working folder."""
         self._rule, self._pause_s, self._program, self._gang = rule, pause_s, program, gang
         self._read, self._floor, self._clock = read, floor, clock
-        self._handlers = handlers
+        self._handlers, self._bystanders = handlers, bystanders
         self._owed = False
         """The other ranks have been told, and this one's program had no handler at that moment."""
         self._signal = signal_named(rule.signal) if rule.signal else None
@@ -55,6 +57,7 @@ class Telling:
 
     def tell(self) -> str:
         """Gives why the signal was not sent, if it was not."""
+        self._bystanders.begin_order(self._program, self._signal)
         self._keep_stop_file()
         self._owed = bool(why := self._handlers.send(self._program))
         return why
@@ -85,7 +88,7 @@ class Telling:
         gang, program = self._gang, self._program
         while gang.on_any_rank(program.poll() is None or not program.gone):
             working = gang.on_any_rank(program.poll() is None)
-            if gang.on_any_rank(self._is_late()) or (not working and self._has_saved()):
+            if gang.on_any_rank(self._is_late()) or (not working and self._is_over()):
                 self.cut_short = working
                 if self._owed and program.poll() is None:  # It has disobeyed no order.
                     self._clock.sleep()
@@ -109,6 +112,14 @@ class Telling:
 
     def _is_late(self) -> bool:
         return self._clock.now_s > self._told_s + DEADLINE_S + self._pause_s
+
+    def _is_over(self) -> bool:
+        """Every rank's first process has ended. Whether nothing that is left can be saving."""
+        self._bystanders.look(self._program)
+        if self._has_saved():
+            self._bystanders.note_save(self._steady_since_s - self._told_s)
+            return True
+        return self._bystanders.have_had_their_time()
 
     def _has_saved(self) -> bool:
         reading, now_s, gang = self._read(), self._clock.now_s, self._gang
