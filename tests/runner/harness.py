@@ -4,6 +4,7 @@ import io
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import sysconfig
@@ -19,6 +20,7 @@ import wattlease.job
 from wattlease.model.jobs import JobSpec, Shard
 from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.tasks import Start
+from wattlease.runner import procfs
 from wattlease.runner.folders import CHECK_FAILED
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_account
@@ -159,6 +161,13 @@ def fails_its_check(runner: ProcessRunner, number: int = 1) -> bool:
 def stop(runner: ProcessRunner, why="fenced") -> None:
     runner.stop(why)
     eventually(lambda: runner.scan() is None)
+
+
+def kill_deputies(yard: Yard) -> None:
+    """So that only an agent is left to find the processes that outlive a keeper."""
+    for process in procfs.everything():
+        if str(yard.folder).encode() in (procfs.variable(process.pid, "RECORD") or b""):
+            procfs.send([process], signal.SIGKILL)
 
 
 def pause(runner: ProcessRunner) -> None:

@@ -14,13 +14,14 @@ from tests.runner.harness import (
     advances,
     eventually,
     exit_code,
+    kill_deputies,
     pause,
     scan,
     shell,
     stands_still,
     stop,
 )
-from wattlease.model.jobs import JobSpec
+from wattlease.model.jobs import ExitCheckpoint, JobSpec
 from wattlease.model.ports import SaveError
 from wattlease.runner import procfs
 from wattlease.runner.folders import LOG_FILE_BYTES, LOG_TAIL_BYTES
@@ -135,6 +136,7 @@ def test_what_the_first_process_leaves_behind_is_killed(yard, cgroups):
 def test_a_killed_keeper_is_no_proof_that_the_job_is_gone(yard, cgroups, monkeypatch):
     [runner] = yard.launch_gang(shell("echo $$ > pid; echo begun; exec sleep 1000"), cgroups)
     eventually(lambda: runner.log(1))
+    kill_deputies(yard)
     keeper = json.loads(record_of(yard).read_text())["keeper"][0]
     os.kill(keeper, signal.SIGKILL)
     eventually(lambda: procfs.look(keeper) is None)
@@ -144,6 +146,24 @@ def test_a_killed_keeper_is_no_proof_that_the_job_is_gone(yard, cgroups, monkeyp
         assert [scan(runner).exit_code for _ in range(5)] == [None] * 5
     assert exit_code(runner, 20) == 255, "nobody would read its output, or learn how it ends"
     assert procfs.look(int((yard.work() / "pid").read_text())) is None
+
+
+@pytest.mark.parametrize("checkpoint", ["none", "exit"])
+@either_way
+def test_a_job_cannot_finish_unseen_while_its_keeper_and_its_agent_are_dead(
+    yard, checkpoint, cgroups
+):
+    command = "sh", "-c", "setsid env -i sleep 900 & echo $$ $! > pids; echo begun; wait"
+    rule = ExitCheckpoint(("state",), command, check=("echo", "none"))
+    spec = JobSpec(
+        "w", command, checkpoint=checkpoint, on_exit=rule if checkpoint == "exit" else None
+    )
+    [runner] = yard.launch_gang(spec, cgroups)
+    eventually(lambda: runner.log(1))
+    os.kill(json.loads(record_of(yard).read_text())["keeper"][0], signal.SIGKILL)
+    pids = [int(word) for word in (yard.work() / "pids").read_text().split()]
+    eventually(lambda: not any(map(procfs.look, pids)))
+    assert exit_code(runner) == 255
 
 
 def test_a_process_that_took_over_the_keepers_pid_is_left_alone(yard):

@@ -12,6 +12,7 @@ from tests.runner.harness import (
     advances,
     eventually,
     exit_code,
+    kill_deputies,
     pause,
     refusal,
     scan,
@@ -47,6 +48,7 @@ def disguised(yard, cgroups):
     [runner] = yard.launch_gang(shell(f"({script}) & wait"), cgroups)
     job = int(eventually(lambda: pid.exists() and pid.read_text()))
     keeper = json.loads((yard.folder / "a/active/1").read_text())["keeper"][0]
+    kill_deputies(yard)
     for doomed in (keeper, procfs.look(job).parent):
         os.kill(doomed, signal.SIGKILL)
         eventually(lambda doomed=doomed: procfs.look(doomed) is None)
