@@ -102,21 +102,24 @@ class SignalBrake:
         names = _names(kept)
         dropped = [each for each in self._handles if (each.pid, each.started) not in names]
         if dropped and self._stopped:
-            stop_signals.resume(self._freezers.leave(dropped), self._send)
+            self._group.own_stops.resume(self._freezers.leave(dropped), self._send)
             Freezers(self._freezers.every - freezers.every).thaw()
 
     def _stop(self) -> None:
         self._freezers.freeze()
         loose = [each for each in self._handles if each.pid not in self._freezers.covered]
-        if not stop_signals.stop(loose, self._send):
+        if not self._group.own_stops.stop(loose, self._send):
             self._search.set()  # Its result brings the next try.
 
     def _resume(self, processes: Iterable[Process]) -> None:
-        stop_signals.resume(self._freezers.leave(processes), self._send)
+        self._group.own_stops.resume(self._freezers.leave(processes), self._send)
         self._freezers.thaw()
 
     def _send(self, process: Process, number: signal.Signals) -> None:
-        procfs.send_to(self._handles[process], number)
+        if (handle := self._handles.get(process)) is None:
+            stop_signals.send_one(process, number)
+        else:
+            procfs.send_to(handle, number)
 
     def _keep_searching(self) -> None:
         while self._search.wait():

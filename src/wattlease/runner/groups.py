@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from wattlease.job.mailbox import FOLDER_VARIABLE
 from wattlease.runner import marks, procfs, stop_signals
+from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.procfs import Process
 
 STOP_PASSES = 4
@@ -63,6 +64,8 @@ class SignalledGroup(Group):
 
     def __init__(self) -> None:
         self._stopped: list[Process] = []
+        self.own_stops = OwnStops()
+        """Slices stop and continue the processes through this."""
 
     @abstractmethod
     def members(self) -> list[Process]:
@@ -94,7 +97,7 @@ class SignalledGroup(Group):
 
     def thaw(self) -> None:
         freezers = self.freezers(members := self.members())
-        stop_signals.resume(freezers.leave(members))
+        self.own_stops.resume(freezers.leave(members), stop_signals.send_one)
         freezers.thaw()
 
 

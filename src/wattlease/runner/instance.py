@@ -8,7 +8,8 @@ from wattlease.model.ports import Rank
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
-from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.groups import Cgroup, Family, Group, SignalledGroup
+from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
@@ -18,6 +19,12 @@ from wattlease.system import clock
 
 
 def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
+    if isinstance(group := _group_of(record, folder, server), SignalledGroup):
+        group.own_stops = OwnStops(folder.own_stops)
+    return group
+
+
+def _group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
     if record.boot != procfs.boot_id():
         return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
     if record.pods is not None:

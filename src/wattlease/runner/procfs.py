@@ -136,9 +136,16 @@ def status(pid: int) -> dict[str, list[str]]:
 
 def is_stopping(pid: int) -> bool:
     """Whether it is stopped by a signal, or will be when it next runs."""
+    stopped, pending = stop_state(pid)
+    return stopped or signal.SIGSTOP in pending
+
+
+def stop_state(pid: int) -> tuple[bool, set[signal.Signals]]:
+    """Whether it is stopped by a signal, and which stopping signals it has yet to take."""
     found = status(pid)
-    pending = int(found.get("ShdPnd", ["0"])[0], 16) >> (signal.SIGSTOP - 1) & 1
-    return bool(pending) or found.get("State", [""])[0] == "T"
+    mask = int(found.get("ShdPnd", ["0"])[0], 16)
+    stops = signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU
+    return found.get("State", [""])[0] == "T", {each for each in stops if mask >> (each - 1) & 1}
 
 
 def send(processes: Iterable[Process], number: signal.Signals) -> None:

@@ -20,7 +20,7 @@ FAULTS = signal.SIGKILL, signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SI
 UNCAUGHT = 1, 128 + signal.SIGABRT
 """The exit codes of an uncaught error. One rank's may have caused those of the ranks that saved."""
 SAVERS_VARIABLE = "WATTLEASE_SAVING_RANKS"
-"""The owner's word that this many ranks, from rank 0 on, have state, and that the rest have none."""
+"""The owner's word that this many ranks, from rank 0 on, have state, and the rest have none."""
 
 
 class Doubt(NamedTuple):

@@ -25,11 +25,11 @@ MOMENT_S = 0.05
 Send = Callable[[Process, signal.Signals], None]
 
 
-def _send(process: Process, number: signal.Signals) -> None:
+def send_one(process: Process, number: signal.Signals) -> None:
     procfs.send([process], number)
 
 
-def stop(processes: list[Process], send: Send = _send) -> bool:
+def stop(processes: list[Process], send: Send = send_one) -> bool:
     """False if some were left running, because their parents have not stopped yet."""
     generation, children = _tree(processes)
     deadline = clock.now() + PATIENCE_S
@@ -46,11 +46,11 @@ def stop(processes: list[Process], send: Send = _send) -> bool:
         generation = children.pop(ready.pid)
 
 
-def resume(processes: list[Process], send: Send = _send) -> None:
+def resume(processes: list[Process], send: Send = send_one) -> None:
     """SIGCONT takes effect as it is sent, so it is enough to send the children's first."""
     known = {process.pid for process in processes}
     for process in reversed(_parents_first(processes)):
-        _resume_strangers(process, known)
+        _resume_strangers(process, known, send)
         send(process, signal.SIGCONT)
 
 
@@ -72,12 +72,12 @@ def _parents_first(processes: list[Process]) -> list[Process]:
     return roots + procfs.descendants((root.pid for root in roots), processes)
 
 
-def _resume_strangers(parent: Process, known: set[int]) -> None:
+def _resume_strangers(parent: Process, known: set[int], send: Send) -> None:
     """The other slicer may have found and stopped a new child that this one has yet to find."""
     for child in map(procfs.look, set(procfs.children(parent.pid)) - known):
         if child and child.state == "T":
-            _resume_strangers(child, known)
-            _send(child, signal.SIGCONT)
+            _resume_strangers(child, known, send)
+            send(child, signal.SIGCONT)
 
 
 def _tree(processes: list[Process]) -> tuple[list[Process], dict[int, list[Process]]]:

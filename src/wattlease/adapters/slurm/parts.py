@@ -57,6 +57,8 @@ class SlurmParts:
         jobs.sort(key=lambda job: (job.started_at, int(job.id)))
         crowd = _Crowd(jobs)
         shared = {*kept_on, *crowd.shared_nodes(), *_still_shared(jobs, registered)} - taken
+        alone = (x.spec for x in registered if x.spec.pause != "never" and not x.spec.tenants)
+        sliced = {id for spec in alone for id in named_jobs(spec)}
         tenants = []
         for job in jobs:
             nodes, spared = [x for x in job.nodes if x not in taken], job.id in running.spared
@@ -69,6 +71,8 @@ class SlurmParts:
                 terms = rule, rule.weight or 1.0, sliceable, spared, team
                 tenants.append(Tenant(job.id, job.whole, shares, *terms))
             else:
+                # Slices do not wake it, and to register it anew would lose its measured stop.
+                sliceable |= job.id in sliced and self._rules.pause(job) != "never" and not spared
                 yield from self._own_parts(job, nodes, sliceable, spared, team)
         yield from self._shared.parts(tenants, kept_on)
 
