@@ -2,15 +2,16 @@
 
 import os
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from types import SimpleNamespace
 
 import pytest
 
-from tests.runner.harness import eventually, pause, scan
+from tests.runner.harness import advances, eventually, pause, scan, stands_still
 from tests.runner.test_diskless_pauses import Server, either_pause
 from wattlease.job.mailbox import RankStatus
 from wattlease.job.status_writer import StatusWriter
+from wattlease.job.wait_flag import shown_by
 from wattlease.model.ports import SaveError
 from wattlease.runner.failing_disk import DiskWaryRunner
 from wattlease.runner.settings import JobSettings
@@ -58,6 +59,26 @@ def test_a_paused_job_is_resumed_and_paused_again(yard, how, fault):
         eventually(server.is_held)
     runner.resume()
     eventually(lambda: not scan(runner).paused and server.is_free())
+
+
+def test_a_job_that_pauses_between_its_steps_does_so_while_its_status_cannot_be_written(yard):
+    runner = DiskWaryRunner(yard.folder / "a", "a", JobSettings(cgroups=False))
+    yard.runners.append(runner)
+    runner.launch(yard.start(yard.stepper(pause="step")))
+    assert advances(runner)
+    pause(runner)
+    os.mkfifo(draft := yard.work().parent / "outbox/status.json.draft")
+    draft.chmod(0o666)  # To open it for writing now waits.
+    for fault in (nullcontext(), hung(yard.folder / "a")):
+        with fault:
+            runner.resume()
+            eventually(lambda: shown_by(runner._known.folder.wait_flag) is False)
+            assert not scan(runner).paused
+            pause(runner)
+    runner.resume()
+    assert advances(runner)
+    pause(runner)
+    assert stands_still(runner)
 
 
 def test_a_dead_disk_fails_a_save_and_takes_the_job_out_of_parking(yard):

@@ -24,6 +24,7 @@ from wattlease.job.mailbox import (
 from wattlease.job.seats import Seat, local_place
 from wattlease.job.status_writer import StatusWriter
 from wattlease.job.stuck_saves import STUCK_S, STUCK_VARIABLE, ending_if_stuck
+from wattlease.job.wait_flag import WaitFlag
 
 POLL_S = 0.05
 ORPHANED_HOLD_S = 60.0
@@ -96,7 +97,9 @@ class GangMember:
         self._held_for = self._orders_written = 0
         self._unmoved = False
         self._due = self.status
-        self._writer = StatusWriter(self.mailbox)
+        self._writer = StatusWriter(
+            self.mailbox, WaitFlag(self.mailbox.wait_flag) if self._steps else None
+        )
         self._meeting: meeting.Meeting | None = None
         self._join = partial(
             meeting.join,

@@ -89,6 +89,7 @@ class Mailbox:
         self.orders = self.memory / "orders.json"
         self.acknowledged = folder / "acknowledged.json"
         self.paused = self.memory / "paused"
+        self.wait_flag = self.memory / "waits"
         self.work = folder / "work"
         self.restore = folder / "restore"
         self.outbox = folder / "outbox"

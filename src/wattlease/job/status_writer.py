@@ -5,27 +5,31 @@ from contextlib import suppress
 from dataclasses import replace
 
 from wattlease.job.mailbox import Mailbox, RankStatus
+from wattlease.job.wait_flag import WaitFlag
 
 PATIENCE_S = 1.0
 """How long a step waits for its progress to be written, once in each hang."""
 
 
 class StatusWriter:
-    """Only progress may be written late.
+    """Only progress may be written late, and whether the rank waits once the flag has shown that.
 
-    The agent acts on all else, such as that the rank is paused or held at a checkpoint. So the rank
-    must not go on before that is on the disk.
+    The agent acts on all else, such as that the rank has saved or is held at a checkpoint. So the
+    rank must not go on before that is on the disk.
     """
 
-    def __init__(self, mailbox: Mailbox) -> None:
-        self._mailbox = mailbox
+    def __init__(self, mailbox: Mailbox, flag: WaitFlag | None = None) -> None:
+        self._mailbox, self._flag = mailbox, flag
         self._written: RankStatus | None = None
         self._writing: threading.Thread | None = None
 
     def publish(self, status: RankStatus) -> None:
         """What is not written now is written by a later call."""
+        shown = self._flag is not None and self._flag.show(status.waiting)
         if (written := self._written) == status:
             return
+        if written and shown:
+            written = replace(written, waiting=status.waiting)
         if written and replace(written, progress_s=status.progress_s) == status:
             self._write_unless_hung(status)
             return

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from wattlease.job import wait_flag
 from wattlease.model.ports import Rank
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
@@ -102,7 +103,7 @@ class Instance:
         status, orders = folder.read_status(), folder.read_orders()
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
-        waiting = record.pause == "step" and status.waiting
+        waiting = record.pause == "step" and self._waits(status.waiting)
         shift_s, former_shift_s, former_for_s = self._shifts_s(paused)
         return Rank(
             token=record.token,
@@ -122,7 +123,9 @@ class Instance:
             ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,
             hopeless=status.hopeless,
-            awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
+            awaits_verdict=self._waits(status.waiting)
+            and not paused
+            and 0 < orders.save == status.saved,
             unmovable=status.unmovable,
             went_back=status.went_back,
             wants_save=status.wants_save,
@@ -131,13 +134,18 @@ class Instance:
     def look_in_memory(self, last: Rank) -> Rank:
         """The last look, brought up to date with all that needs no disk."""
         paused = self.folder.paused.exists()
-        waiting = self.record.pause == "step" and last.paused and not last.pausing
+        waiting = self.record.pause == "step" and self._waits(last.paused and not last.pausing)
         rank = replace(last, paused=paused, pausable=self.pausable)
         rank.pausing = not self._keep(paused) and paused and not waiting
         rank.shift_s, rank.former_shift_s, rank.former_for_s = self._shifts_s(paused)
         if not self.folder.read_orders().save:
             rank.held, rank.awaits_verdict = 0, False
         return rank
+
+    def _waits(self, as_written: bool) -> bool:
+        """A rank that uses the flag may be late in writing this."""
+        shown = wait_flag.shown_by(self.folder.wait_flag) if self.record.pause == "step" else None
+        return as_written if shown is None else shown
 
     def _keep(self, paused: bool) -> bool:
         """See that a pause holds, or could. True if the job is frozen, or sliced for good."""
