@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import shutil
 import subprocess
 import time
 from collections.abc import Iterator
@@ -15,7 +16,7 @@ from tests.adapters.slurm.daemons import RealSlurm
 from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
 from tests.ports import gang_ports
 from tests.runner import examples
-from tests.runner.harness import eventually, pause, scan, stop
+from tests.runner.harness import REPOSITORY, eventually, pause, scan, stop
 from tests.runner.sites import BASELINE_S, SCENARIO, command_line, wattlease
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.adapters.slurm.holds import is_hold
@@ -353,6 +354,22 @@ def test_a_job_whose_srun_kills_stragglers_is_not_slowed(yard):
     eventually(lambda: world.run() or len(world.cluster.live) == 2, 60)
     spared = {view.spec.external: view.spec.full_speed for view in world.cluster.live}
     assert [spared[f"slurm:{job}"] for job in jobs] == [True, False]
+
+
+def test_so_is_one_whose_batch_script_does_not_show_that(yard):
+    prolog = shutil.copy(REPOSITORY / "deploy/wattlease-srun-prolog", yard.folder)
+    slurm = RealSlurm(yard.results, ["g1", "g2", "g3", "g4"], f"SrunProlog={prolog}")
+    step, jobs = "sh -c 'echo begun; sleep 900' --wait=5", []
+    for srun in ("srun --wait=30", "srun -lW 30", "SLURM_WAIT=30 srun", "SLURM_WAIT=30 srun -W0"):
+        (inner := yard.folder / f"inner-{len(jobs)}.sh").write_text(f"{srun} {step}", "utf-8")
+        options = "--ntasks=2", "--uid=nobody", "--comment=wattlease:weight=0.5"
+        jobs.append(slurm.submit(f"sh {inner}", *options))
+    eventually(lambda: all("begun" in slurm.output(job) for job in jobs), 60)
+    world = OnRealSlurm()
+    eventually(lambda: world.run() or len(world.cluster.live) == len(jobs), 60)
+    specs = {view.spec.external: view.spec for view in world.cluster.live}
+    assert [specs[f"slurm:{job}"].full_speed for job in jobs] == [True, True, True, False]
+    assert {spec.weight for spec in specs.values()} == {0.5}
 
 
 def test_with_no_adapter_a_hold_ends_in_steps(yard, monkeypatch):

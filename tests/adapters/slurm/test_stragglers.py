@@ -3,7 +3,7 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S
-from wattlease.adapters.slurm.stragglers import has_wait
+from wattlease.adapters.slurm.stragglers import MARK, has_wait
 
 
 @pytest.mark.parametrize(
@@ -46,3 +46,18 @@ def test_such_a_job_is_granted_and_registered_at_full_speed(world):
     world.run(5)
     assert "full speed" in world.cluster.asked[0]
     assert [view.spec.full_speed for view in world.cluster.views.values()] == [True]
+
+
+@pytest.mark.parametrize("booked", [False, True])
+def test_a_step_that_marks_its_job_has_it_spared_as_soon_as_no_promise_needs_it(world, booked):
+    world.slurm.add(1, "g1", limit_min=6000)
+    if booked:
+        world.cluster.book(DAY_S, 60)
+    world.run(5)
+    world.slurm.change("1", comment=f"wattlease:weight=1 {MARK}")
+    world.run(10)
+    assert [view.spec.full_speed for view in world.cluster.live] == [not booked]
+    world.cluster.grants = 1
+    world.run(10)
+    assert [view.spec.full_speed for view in world.cluster.live] == [True]
+    assert all("full speed" in question for question in world.cluster.asked)

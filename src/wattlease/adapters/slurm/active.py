@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from wattlease.adapters.common.faults import Faults
 from wattlease.adapters.common.lost_time import LostTime, accepted_spans
@@ -117,6 +118,9 @@ class ActiveAdapter:
             self._grants.hear(status, self._registry.unshared(self._lost.paused))
             with trying("judge_raises", now):
                 raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
+            with trying("judge_marks", now):
+                may_be_spared = partial(self._grants.may_be_spared, view=view, spans=needed.spans)
+                self._stragglers.judge_marks(ours, may_be_spared)
         with trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, ours)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
-from wattlease.adapters.common.ports import ClusterApi, LogPort
+from wattlease.adapters.common.ports import ClusterApi, HoldSpan, LogPort
 from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
 from wattlease.adapters.slurm.limits import why_unlendable
 from wattlease.adapters.slurm.ports import QueueEntry, nodes_of
@@ -187,6 +187,18 @@ class StartGrants:
         as_new = self._at_worst(job.nodes, for_s, True, bool(why_unlendable(job, view)))
         question = self._named(as_new, job.nodes, running=True)
         return question is None or self._ask(question, view.now)
+
+    def may_be_spared(self, job: QueueEntry, view: SlurmView, spans: list[HoldSpan]) -> bool:
+        """Whether a running job, and all that share its nodes, may from now on never be slowed."""
+        own = nodes_of(x for x in view.jobs if x.whole == job.whole)
+        joined = [x for x in view.jobs if not own.isdisjoint(x.nodes)]
+        ends_at = max(x.ends_at for x in joined) + view.policy.overrun_s
+        if not any(view.now < span.until and span.since < ends_at for span in spans):
+            return True
+        as_new = self._at_worst(nodes := nodes_of(joined), ends_at - view.now, True, True)
+        if (question := self._named(as_new, nodes, running=True)) is None:
+            return True
+        return self.is_worth_asking(question, view.now) and self._ask(question, view.now)
 
     def _at_worst(
         self, nodes: Collection[str], for_s: float, shares: bool, full_speed: bool

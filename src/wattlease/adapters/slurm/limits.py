@@ -54,7 +54,7 @@ def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
         "its record cannot be read": job.unreadable,
         "a budget of minutes applies to it": _is_budgeted(job, policy),
         "WaitTime is set": policy.kills_stragglers,
-        "its script has srun --wait": view.kills_stragglers(job),
+        "it uses srun --wait": view.kills_stragglers(job),
         "its reservation would be purged": (
             evicted and reservation is not None and "PURGE_COMP" in reservation.flags
         ),

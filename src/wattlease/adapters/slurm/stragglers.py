@@ -1,6 +1,7 @@
 """Finds the jobs whose `srun --wait` kills a step's slower tasks, by a timer that nobody can move.
 
-Slurm does not show that option, so it is looked for in each job's batch script.
+Slurm does not show that option. So it is looked for in each job's batch script, which can be read
+before a grant, and `deploy/wattlease-srun-prolog` marks the job of any step that begins with it.
 """
 
 import re
@@ -13,6 +14,7 @@ from wattlease.adapters.slurm.ports import QueueEntry
 READING_S = 1.0
 """In each pass, so that thousands of scripts do not cost a new adapter its seat."""
 KEPT_S = 3600.0
+MARK = "wattlease-srun-wait"
 
 _SECONDS = r"""["']?(?!0\b)[\d$]"""
 _OPTION = re.compile(rf"(?<![\w-])(?:--wait[= ]|-W ?){_SECONDS}")
@@ -69,6 +71,8 @@ class Stragglers:
     def are_killed_by(self, job: QueueEntry) -> bool:
         """Until its script has been read, a job is taken at its worst only for a grant."""
         self._asked_at[job.id] = self._now
+        if MARK in job.comment and job.state == "PENDING":  # It has been requeued.
+            self._waits[job.id] = True
         if self.is_unread(job) and self._spent_s < READING_S:
             began = time.monotonic()
             try:
@@ -76,6 +80,14 @@ class Stragglers:
             finally:
                 self._spent_s += time.monotonic() - began
         return self._waits.get(job.id, job.state in ("PENDING", "CONFIGURING"))
+
+    def judge_marks(
+        self, jobs: list[QueueEntry], may_be_spared: Callable[[QueueEntry], bool]
+    ) -> None:
+        """Any user can write the mark, so it counts only once no promise needs the job slowed."""
+        for job in jobs:
+            if MARK in job.comment and not self._waits.get(job.id) and may_be_spared(job):
+                self._waits[job.id] = True
 
     def is_unread(self, job: QueueEntry) -> bool:
         return job.id not in self._waits
