@@ -157,7 +157,7 @@ class DiskWaryRunner(ProcessRunner):
         """
         if instance.record.external is not None:
             self.resume()
-        instance.group.end()
+        instance.end()
         if instance.record.external is None:
             self._disk.submit(on_disk)
 

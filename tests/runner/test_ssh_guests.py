@@ -1,0 +1,38 @@
+"""Work that a gang starts by ssh ends with the job. The sessions here are stand-ins for sshd's."""
+
+import os
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+from msgspec.structs import replace
+
+from tests.runner.harness import exit_code, shell, stop
+from wattlease.runner.settings import JobSettings, job_account
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+@pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
+def test_a_session_from_the_gangs_server_ends_with_the_job_and_no_other_does(yard, cgroups):
+    uid = job_account(JobSettings()).uid
+    peer = f"192.0.2.{7 + cgroups}"  # Nothing is sent to it. Each case has its own.
+    with ExitStack() as stack:
+
+        def session(source=peer, user=uid, **more):
+            variables = {"SSH_CONNECTION": f"{source} 50000 192.0.2.1 22", **more}
+            child = subprocess.Popen(["/bin/sleep", "900"], env=variables, user=user)
+            stack.enter_context(child)
+            stack.callback(child.kill)
+            return child
+
+        earlier = session()
+        time.sleep(0.02)  # Start times are in hundredths of a second.
+        runner = yard.runner(cgroups=cgroups)
+        runner.launch(replace(yard.start(shell("true", servers=2)), hosts=("127.0.0.1", peer)))
+        assert exit_code(runner) == 0
+        others = session("192.0.2.99"), session("127.0.0.1"), session(user=uid - 1)
+        others += earlier, session(SSH_TTY="/dev/pts/0")
+        work = session()
+        stop(runner)
+        assert work.poll() and [each.poll() for each in others] == [None] * len(others)
