@@ -94,6 +94,7 @@ def test_a_column_that_could_change_a_rows_meaning_is_not_ignored(heading):
     ("row", "says"),
     [
         (f"{SPAN},6,000,", "quote a number"),
+        (f"{SPAN},6,000", "quote a number"),
         ("2030-07-21 5:00 PM,5:30,6,", "AM or PM"),
         ("2030-07-21 2:00,4:00 PM,6,", "AM or PM"),
         ("2030-07-21 12:30,1:00,6,", "give its date"),
@@ -102,3 +103,16 @@ def test_a_column_that_could_change_a_rows_meaning_is_not_ignored(heading):
 def test_a_row_that_would_book_far_more_than_was_meant_is_refused(row, says):
     with pytest.raises(ValueError, match=says):
         read(f"start,end,limit_kw,note\n{row}\n")
+
+
+def test_a_midnight_below_its_own_days_last_row_is_refused():
+    def days(midnight):
+        rows = [f"2030-07-21 {at}" for at in ("17:00,30", f"{midnight},none")]
+        return [*rows, "2030-07-22 17:00,30", "2030-07-22 18:00,none"]
+
+    with pytest.raises(ValueError, match="csv:3: 00:00 could begin this day or end it"):
+        read("\n".join(["start,limit_mw", *days("00:00")]))
+    first, _ = read("\n".join(["start,limit_mw", *days("24:00")]))
+    assert first.end - first.start == timedelta(hours=7)
+    first, _ = read("\n".join(["start,limit_mw", *sorted(days("00:00"), reverse=True)]))
+    assert first.end - first.start == timedelta(hours=24)

@@ -69,6 +69,11 @@ def with_a_long_row(x):
     return f"{x.start:%F %H:%M},{x.end + (x is SLOTS[5]) * DAY / 12:%F %H:%M},{x.kw}"
 
 
+def with_two_rows_merged(x):
+    end = x.end + (x is SLOTS[5]) * DAY / 24
+    return "" if x is SLOTS[6] else f"{x.start:%F %H:%M},{end:%F %H:%M},{x.kw}"
+
+
 @pytest.mark.parametrize(
     ("header", "row", "terms", "says"),
     [
@@ -80,6 +85,7 @@ def with_a_long_row(x):
         ("Date,Start (UTC),kW", lambda x: f"{x.start:%F},{x.utc:%H:%M},{x.kw}", {}, "one clock"),
         ("Scale factor: 40\nStart,kW", plain, {}, "multiplier"),
         ("Start,End,kW", with_a_long_row, {}, "csv:7: this interval does not last"),
+        ("Start,End,kW", with_two_rows_merged, {}, "csv:7: this interval does not last"),
     ],
 )
 def test_these_are_refused_with_their_cause(read, header, row, terms, says):

@@ -159,6 +159,9 @@ def test_a_job_that_two_joined_exports_list_counts_once_and_ends(read):
         (f"{HEADER}31000000_12+|{TIMES}|n1|", "a job or one of its steps"),
         ("Start,Start time,End,servers\n2027-01-08,10:00,2027-01-09 10:00,2", "time of day"),
         (f"Start|End|NodeList|QOS\n{TIMES}|n1|Hasty", "a rule for 'hasty'"),
+        (f"Start|End|NodeList\n{TIMES}|n[1-2]\n{TIMES}|n1", "a step of the job above"),
+        (f"start,duration,servers\n{START_S},2.5,1", "not a duration"),
+        (f"start,duration,servers\n{START_S},90,1", "not a duration"),
     ],
 )
 def test_a_history_that_would_overstate_the_firm_power_is_refused(read, text, says):

@@ -39,6 +39,7 @@ _TELLING_WORDS = (
 """A column with one of these in its heading may change what a row means, so it is not ignored."""
 _TELLING = re.compile(f"(?:{'|'.join(_TELLING_WORDS)}){{1,3}}", re.IGNORECASE)
 """They may be run together, as in `ENDDATE`."""
+_NOTES = re.compile(r"(note|comment|remark)s?", re.IGNORECASE)
 _SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
 _NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
 
@@ -60,7 +61,10 @@ _HEADINGS = {
 class _SheetRow(NamedTuple):
     line: int
     start: datetime
+    """In UTC, like `end`."""
     end: datetime | None
+    shown: datetime
+    """The start by the sheet's own clock."""
     amounts_mw: dict[str, float]
 
     @property
@@ -83,7 +87,9 @@ def parse_schedule(data: bytes, path: Path, zone: tzinfo | None) -> tuple[Schedu
     if data.startswith((b"PK\x03\x04", b"\xd0\xcf\x11\xe0")):
         raise SiteFileError(path, None, "is a workbook: save its sheet as CSV")
     text = data.decode(json.detect_encoding(data), errors="replace")
-    rows = sorted(_read_rows(path, text, zone), key=lambda row: row.start)
+    rows = _read_rows(path, text, zone)
+    _check_midnights(path, rows)
+    rows.sort(key=lambda row: row.start)
     intervals = []
     for row, end in zip(rows, _ends(path, rows), strict=True):
         amounts_mw = (row.amounts_mw.get(name) for name in ("drop", "limit", "baseline"))
@@ -116,7 +122,7 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
                 x.column in _AMOUNTS and _NUMBER.fullmatch(cell) for x, cell in given.items()
             )
             if any(cells) and cells != header and not is_title:
-                if any(cells[headed:]) or (delimiter == "," and _is_split(cells, headings)):
+                if any(cells[headed:]) or (delimiter == "," and _is_split(cells, header)):
                     raise ValueError("a cell has no heading: quote a number that holds a comma")
                 rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, marks)))
                 if has_ends and rows[-1].asks and rows[-1].end is None:
@@ -128,11 +134,29 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
     return rows
 
 
-def _is_split(cells: list[str], headings: list[_Heading | None]) -> bool:
-    """Whether an amount such as `6,000` has spilt into the next column, and made the row long."""
-    pairs = zip(headings, pairwise(cells), strict=False)
-    amounts = (pair for heading, pair in pairs if heading and heading.column in _AMOUNTS)
-    return len(cells) > len(headings) and any(x.isdigit() and y.isdigit() for x, y in amounts)
+def _is_split(cells: list[str], header: list[str]) -> bool:
+    """Whether an amount such as `6,000` has made the row long, or has spilt into its notes."""
+    columns = zip(_headings(header), [*header[1:], ""], pairwise(cells), strict=False)
+    return any(
+        len(cells) > len(header) or _NOTES.fullmatch(beside)
+        for heading, beside, pair in columns
+        if heading and heading.column in _AMOUNTS and all(map(str.isdigit, pair))
+    )
+
+
+def _check_midnights(path: Path, rows: list[_SheetRow]) -> None:
+    """In a sheet with no ends, `00:00` just below its own day's last row may be meant as 24:00."""
+    if all(later.start > earlier.start for later, earlier in pairwise(rows)):
+        return
+    last_of_day = {row.shown.date(): row for row in sorted(rows, key=lambda row: row.start)}
+    for above, row in pairwise(rows):
+        if (
+            row.end is None
+            and row.shown.time() == time()
+            and above is last_of_day[row.shown.date()]
+        ):
+            cause = "00:00 could begin this day or end it: write 24:00, or put the rows in order"
+            raise SiteFileError(path, row.line, cause)
 
 
 def _headings(cells: list[str]) -> list[_Heading | None]:
@@ -155,7 +179,9 @@ def _check_header(header: list[str]) -> None:
             )
 
 
-def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, datetime | None]:
+def _times(
+    given: dict[_Heading, str], zone: tzinfo | None
+) -> tuple[datetime, datetime | None, datetime]:
     cells = {heading.column: cell for heading, cell in given.items()}
     if "start" not in cells:
         raise ValueError("the start is empty")
@@ -163,14 +189,14 @@ def _times(given: dict[_Heading, str], zone: tzinfo | None) -> tuple[datetime, d
     day = read_day(cells["date"]) if "date" in cells and not has_day(cells["start"]) else None
     start = read_moment(cells["start"], zone, day)
     if "end" not in cells:
-        return start.astimezone(UTC), None
+        return start.astimezone(UTC), None, start
     if has_zone(cells["start"]) and not has_zone(cells["end"]):
         raise ValueError("the start has a time zone or an offset, so give the end one too")
     if _has_half(cells["start"]) and re.fullmatch(r"([1-9]|1[0-2]):[\d:]+", cells["end"]):
         raise ValueError("the start has AM or PM, so give the end one too")
     if cells["end"].upper().endswith("PM") and re.search(r"(^| )[1-9]:[\d:]+$", cells["start"]):
         raise ValueError("the end has AM or PM, so give the start one too")
-    return start.astimezone(UTC), _end(cells["end"], zone, start).astimezone(UTC)
+    return start.astimezone(UTC), _end(cells["end"], zone, start).astimezone(UTC), start
 
 
 def _has_half(text: str) -> bool:

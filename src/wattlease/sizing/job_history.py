@@ -138,12 +138,14 @@ class _RowReader:
         self._servers = lru_cache(REMEMBERED)(self._read_servers)
         self._terms = lru_cache(REMEMBERED)(self._read_terms)
         self._counts_servers: bool | None = None
+        self._elapsed_heading = sheet.headings[sheet.columns.get("elapsed", 0)]
         self._last_job = ""
         self._have_clocks: dict[str, bool] = {}
         """For the starts and the ends: whether any has more than a date."""
         self.unknown_servers: set[str] = set()
 
     def jobs(self, path: Path) -> Iterator[_PastJob]:
+        above = None
         for line, cells in self._sheet.rows:
             try:
                 job = self._job(cells) if len(cells) == self._width else self._ragged(cells)
@@ -152,10 +154,19 @@ class _RowReader:
                 advice = "; sacct has cut a cell short, so run it with --parsable2" * cut
                 raise SiteFileError(path, line, f"{error}{advice}") from error
             if job:
-                yield job
+                if self._may_be_a_step(job, above):
+                    raise SiteFileError(
+                        path, line, "this could be a step of the job above: add JobID"
+                    )
+                yield (above := job)
         for column in (column for column, timed in self._have_clocks.items() if not timed):
             cause = f"no job's {column} has a time of day: put the date and the time in one cell"
             raise SiteFileError(path, line, cause)
+
+    def _may_be_a_step(self, job: _PastJob, above: _PastJob | None) -> bool:
+        """By default `sacct` lists a job's batch step below it, with the same start."""
+        by_sacct = self._sheet.delimiter in ("", "|")
+        return by_sacct and not job.id and above is not None and above.start_s == job.start_s
 
     def _ragged(self, cells: list[str]) -> _PastJob | None:
         """Cells beyond the header's are parts of free text, if only one job can be read so."""
@@ -209,7 +220,7 @@ class _RowReader:
 
     def _end_s(self, start: str, start_s: float, end: str, elapsed: str) -> float:
         if (end_s := moment_s(end, self._zone)) is None:
-            return start_s + elapsed_s(elapsed) if elapsed else inf
+            return start_s + elapsed_s(elapsed, self._elapsed_heading) if elapsed else inf
         if end_s < start_s:
             earliest_s, latest_s = moment_s(start, self._zone), moment_s(end, self._zone, True)
             if (latest_s or 0) < (earliest_s or 0):

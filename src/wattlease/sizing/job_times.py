@@ -37,11 +37,12 @@ def _calendar(text: str, zone: tzinfo, later: bool) -> datetime:
     return at if at.tzinfo else at.replace(tzinfo=zone, fold=later)
 
 
-def elapsed_s(text: str) -> float:
+def elapsed_s(text: str, heading: str) -> float:
+    """Whole numbers under `sacct`'s headings are seconds. Any other could be minutes or hours."""
     if found := _ELAPSED.fullmatch(text):
         days, hours, minutes, seconds = (int(each or 0) for each in found.groups())
         return float(((24 * days + hours) * 60 + minutes) * 60 + seconds)
     try:
-        return quantities.seconds(text + "s" * text[-1:].isdigit())
+        return quantities.seconds(text + "s" * (text.isdigit() and heading != "duration"))
     except ValueError:
         raise ValueError(f"{text[:80]!r} is not a duration like 1-02:30:00, or 90m") from None

@@ -43,6 +43,8 @@ class ShownSeries(NamedTuple):
     at_ends: bool
     """Each time is that of its interval's end."""
     time_heading: str
+    long_lines: frozenset[int] = frozenset()
+    """Rows that end an hour late on the clock, which only a change of clocks can excuse."""
 
 
 class PlacedCell(NamedTuple):

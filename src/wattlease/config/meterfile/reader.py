@@ -66,6 +66,7 @@ def _series(path: Path, sheet: MeterSheet, contract: Contract) -> MeterSeries:
     terms, file = contract.meter, _understood(sheet, contract)
     cells, step_s = placed(file.series, file.zone or contract.zone), file.series.step.seconds
     _check_in_step(cells, step_s, contract.zone)
+    _check_long_rows(cells, file.series)
     lines = {cell.text: cell.line for cell in file.series.cells}
     number = number_reader(lines, terms.decimal, sheet.delimiter)
     factor, readings = amounts.multiplier(sheet, terms), []
@@ -93,6 +94,15 @@ def _check_in_step(cells: list[PlacedCell], step_s: int, zone: tzinfo) -> None:
         if (60 * start.minute + start.second) % step_s:
             cause = f"an interval from {start:%H:%M:%S} is out of step with the hours in {zone}"
             raise MeterFileError(cause, each.cell.line)
+
+
+def _check_long_rows(cells: list[PlacedCell], series: ShownSeries) -> None:
+    """A row across a change of clocks is followed at once by the next. A merged row is not."""
+    starts_s = {each.start_s for each in cells}
+    for cell, start_s, _ in cells:
+        if cell.line in series.long_lines and start_s + series.step.seconds not in starts_s:
+            cause = f"this interval does not last {series.step}, as the others do"
+            raise MeterFileError(cause, cell.line)
 
 
 def _understood(sheet: MeterSheet, contract: Contract) -> _UnderstoodFile:

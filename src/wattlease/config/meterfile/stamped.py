@@ -57,11 +57,11 @@ def stamped_series(sheet: MeterSheet, reading_place: int, terms: MeterTerms) -> 
     if dates_place != columns.place:
         _check_dates_follow(cells, step)
     slips = _slips_of_ends(sheet, columns, stamps, step)
-    _check_ends(slips, step)
+    long_lines = _checked_long_lines(slips, step)
     heading = sheet.joined(sorted({dates_place, columns.place}))
     if columns.end_place is not None and all(abs(slip) <= MINUTE for slip in slips.values()):
         heading += f" {sheet.headings[columns.end_place]}"  # It may name the clock of both.
-    return ShownSeries(cells, step, at_ends, heading)
+    return ShownSeries(cells, step, at_ends, heading, long_lines)
 
 
 def _time_columns(sheet: MeterSheet, terms: MeterTerms) -> TimeColumns:
@@ -191,9 +191,11 @@ def _slips_of_ends(
     return slips
 
 
-def _check_ends(slips: dict[int, timedelta], step: timedelta) -> None:
+def _checked_long_lines(slips: dict[int, timedelta], step: timedelta) -> frozenset[int]:
     """An end may be written 00:14 for 00:15, and is an hour out where the clocks change."""
     usual = mode(slips.values() or [timedelta()])
     for line, slip in slips.items():
         if slip % HOUR > MINUTE or abs(slip - usual) > HOUR + MINUTE:
             raise MeterFileError(f"this interval does not last {step}, as the others do", line)
+    by_one_clock = abs(usual) <= MINUTE
+    return frozenset(line for line, slip in slips.items() if by_one_clock and slip < -MINUTE)
