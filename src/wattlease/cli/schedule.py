@@ -127,7 +127,7 @@ def report(
     if any(path.exists() for path in paths.values()):
         fail(f"{out} holds a report of it already, which may be fuller: give another --out")
     with connect(config) as client:
-        view = client.schedule(id)
+        view = client.schedule(id, whole=True)
     with explaining_errors():
         out.mkdir(parents=True, exist_ok=True)
         for part, path in paths.items():

@@ -64,7 +64,9 @@ def render_schedule(view: "ScheduleView") -> "RenderableType":
     rows = table(
         ("EVENT", "FROM", "FOR", "TARGET", "STATE", "VERDICT"), map(_booked_row, view.booked)
     )
-    return stack(_facts(view), *(refusal if view.reason else []), "", rows)
+    earlier = [f"{view.earlier:,} earlier intervals are in `wattlease schedule report`."]
+    facts = _facts(view), *(refusal if view.reason else [])
+    return stack(*facts, *(earlier if view.earlier else []), "", rows)
 
 
 def _booked_row(booked: "BookedInterval") -> tuple[object, ...]:

@@ -29,13 +29,18 @@ def live_intervals(state: State, name: str, at: datetime) -> list[EventRecord]:
 
 
 def schedule_view(
-    state: State, answer: ScheduleAnswer, at: datetime, listed: bool = False
+    state: State,
+    answer: ScheduleAnswer,
+    at: datetime,
+    listed: bool = False,
+    before: datetime | None = None,
 ) -> ScheduleView:
     """One answer, with the schedule as it stands now."""
     schedule = state.schedules.get(answer.id) or ScheduleRecord([answer])
     events = [x for name in schedule.events if (x := state.events[name]).due < x.end]
-    events.sort(key=lambda event: event.start)
+    events.sort(key=lambda event: event.due)
     verdicts = set(map(verdict_of, events))
+    asked = [] if listed else [x for x in events if before is None or x.due < before]
     return ScheduleView(
         id=answer.id,
         revision=answer.revision,
@@ -53,7 +58,8 @@ def schedule_view(
         since=events[0].due if events else None,
         until=events[-1].end if events else None,
         intervals=[] if listed else answer.intervals,
-        booked=[] if listed else [_booked(event, at) for event in events[-SHOWN_INTERVALS:]],
+        booked=[_booked(event, at) for event in asked[-SHOWN_INTERVALS:]],
+        earlier=max(len(asked) - SHOWN_INTERVALS, 0),
     )
 
 

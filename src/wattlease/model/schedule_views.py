@@ -4,6 +4,7 @@ from datetime import datetime
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from wattlease.model.schedules import ScheduleInterval
 from wattlease.model.views import EventState, Verdict
@@ -63,3 +64,9 @@ class ScheduleView(Struct):
     """One for each that `revision` asked for. A list of schedules leaves out these and `booked`."""
     booked: list[BookedInterval] = []
     """What has been promised under any revision and not taken back: the last 1,000, in order."""
+    earlier: int = 0
+    """How many more there are, before the first of `booked`."""
+
+    def joined(self, page: "ScheduleView") -> "ScheduleView":
+        """With the intervals of the answer that was asked for `before` the first of these."""
+        return replace(self, booked=[*page.booked, *self.booked], earlier=page.earlier)

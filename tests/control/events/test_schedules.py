@@ -1,12 +1,15 @@
 """A schedule is accepted, replaced and cancelled whole."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.fleet.live import LiveFleet
+from wattlease.client.asynchronous import AsyncClient
 from wattlease.control.events import schedule_desk
-from wattlease.ledger import schedule_book
+from wattlease.ledger import schedule_book, schedule_views
 from wattlease.ledger.state import Ledger, decode, encode
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
@@ -148,3 +151,20 @@ def test_refusals_are_forgotten_in_the_end_and_never_push_out_a_promise(live, mo
 def test_a_fleet_says_that_it_takes_none():
     fleet = LiveFleet(weights=(1,))
     assert "a fleet takes no schedules" in submit(fleet, intervals(fleet, [CAPPING_MW])).message
+
+
+def test_a_report_has_the_intervals_that_one_answer_leaves_out(live, monkeypatch):
+    booked = submit(live, intervals(live, [CAPPING_MW, PAUSING_MW] * 4)).booked
+    monkeypatch.setattr(schedule_views, "SHOWN_INTERVALS", 3)
+    view = live.ask(api.GetSchedule("day"))
+    assert (view.booked, view.earlier) == (booked[-3:], 5)
+
+    class Asking(AsyncClient):
+        def __init__(self):
+            pass
+
+        async def _view(self, request, kind):
+            return live.ask(request)
+
+    whole = asyncio.run(Asking().schedule("day", whole=True))
+    assert (whole.booked, whole.earlier) == (booked, 0)
