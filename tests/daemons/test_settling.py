@@ -30,7 +30,7 @@ def test_a_real_client_settles_a_month():
         hour = event.due.replace(minute=0, second=0, microsecond=0)
         readings = (f"{hour + timedelta(minutes=30 * x)},{1 + (x < 0)}" for x in range(-2200, 4))
         (site.folder / "meter.csv").write_text("\n".join(["start,kW", *readings]))
-        (site.folder / "contract.toml").write_text(CONTRACT_FILE.read_text())
+        (site.folder / "contract.toml").write_text(f'called = ["e"]\n{CONTRACT_FILE.read_text()}')
         for month in months:
             said = site.say(f"statement {month} --contract contract.toml --meter meter.csv")
             assert "24,000.00 EUR" in said

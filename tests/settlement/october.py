@@ -9,10 +9,12 @@ from wattlease.config.meterfile.reader import read_meter
 from wattlease.ledger.chronicle import Hour
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
-from wattlease.ledger.statements import statement
-from wattlease.model.api import EventRequest, GetStatement
+from wattlease.ledger.statements import history, statement
+from wattlease.model.access import FIRST_ROLES
+from wattlease.model.api import EventRequest, GetHistory, GetStatement
 from wattlease.model.chronicle import month_span
 from wattlease.model.reserves import ReserveRequest
+from wattlease.replication.access import Access, TokenRecord
 from wattlease.reports.settlement.month import months_needed, settle_month
 
 OSLO = ZoneInfo("Europe/Oslo")
@@ -63,7 +65,8 @@ def event(name, due, minutes, lost_h=None, reserve=None, **terms):
 
 
 def state_with(*events):
-    return State(events={each.request.id: each for each in events})
+    tokens = {role: TokenRecord(role, role, at("2026-01-01T00:00Z"), "") for role in FIRST_ROLES}
+    return State(events={each.request.id: each for each in events}, access=Access(tokens))
 
 
 def october(evening="evening", team="vision"):
@@ -88,4 +91,5 @@ def settled(state, meter, contract=CONTRACT, month="2026-10", now="2026-12-05T00
         for each in months_needed(month, contract)
     )
     statements = [statement(request, "north", state, at(now)) for request in requests]
-    return settle_month(statements, contract, read_meter([meter], contract))
+    hours = [x for each in statements for x in history(GetHistory(*month_span(each.month)), state)]
+    return settle_month(statements, contract, read_meter([meter], contract), hours)

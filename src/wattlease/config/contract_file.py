@@ -84,6 +84,10 @@ class Contract(Struct, frozen=True):
     """Whose events it pays for. None is the programme of those that name none."""
     reserves: tuple[str, ...] | None = None
     """Patterns for the ids of those that it pays for: by default all, unless it has a programme."""
+    trials: tuple[str, ...] = ()
+    """Patterns for the ids of the site's own events and test firings, which nobody pays for."""
+    called: tuple[str, ...] = ()
+    """The same for events that the grid asked for, though no grid token sent them."""
     baseline: BaselineTerms | None = None
     prices: ContractPrices = ContractPrices()
     penalties: ContractPenalties = ContractPenalties()

@@ -125,7 +125,10 @@ class FleetLedgerHandler(CommonHandler[FleetChange]):
             case api.GetSplit():
                 return share_views(splits.get(self._event(request.id).request.id, {}))
             case api.GetStatement():
-                kept = State(events=self._state.events, forgotten_until=self._state.forgotten_until)
+                state = self._state
+                kept = State(
+                    events=state.events, access=state.access, forgotten_until=state.forgotten_until
+                )
                 return statement(request, self._fleet, kept, at)
             case api.ListReserves() | api.ListStandingLimits():  # Adapters look wherever they run.
                 return views.Page([], 0)

@@ -53,6 +53,7 @@ def statement(request: api.GetStatement, site: str, state: State, at: datetime) 
     available_s = _available_s(hours, state.reserves, since, until)
     fired = Counter(event.reserve for event in events)
     missed = Counter(event.reserve for event in events if event.verdict in ("missed", "short"))
+    buyers = {x.name for x in state.access.tokens.values() if x.role in ("grid", "fleet")}
     reserves = []
     for name, reserve in state.reserves.items():
         periods = reserve.periods
@@ -73,7 +74,7 @@ def statement(request: api.GetStatement, site: str, state: State, at: datetime) 
         refused=len(asked) - len(accepted),
         watched_h=sum(x.watched_s * _inside(x, since, until) for x in hours) / HOUR_S,
         consumed_mwh=sum(x.energy_j * _inside(x, since, until) for x in hours) / HOUR_S / 1e6,
-        terms=[*map(_stated_terms, accepted)] if request.terms else [],
+        terms=[_stated_terms(event, buyers) for event in accepted] if request.terms else [],
     )
 
 
@@ -148,7 +149,7 @@ def _stated(event: EventRecord) -> StatedEvent:
     )
 
 
-def _stated_terms(event: EventRecord) -> StatedTerms:
+def _stated_terms(event: EventRecord, buyers: set[str]) -> StatedTerms:
     request, every = event.request, TermsHistory(event)
     return StatedTerms(
         id=request.id,
@@ -165,6 +166,7 @@ def _stated_terms(event: EventRecord) -> StatedTerms:
         baseline_mw=None if request.hall else request.baseline_mw,
         eased_by=every.eased_by(),
         lost_server_s=event.lost_by_team and dict(event.lost_by_team),
+        other_sender=None if event.reserve or event.submitted_by in buyers else event.submitted_by,
     )
 
 

@@ -10,11 +10,13 @@ from typing import NamedTuple
 
 from wattlease.config.contract_file import BaselineTerms, Contract
 from wattlease.config.meterfile.readings import MeterSeries
-from wattlease.model.chronicle import StatedReserve, StatedTerms, Statement, month_span
+from wattlease.model.chronicle import HourView, StatedReserve, StatedTerms, Statement, month_span
 from wattlease.reports.settlement.baselines import look_back_days
 from wattlease.reports.settlement.intervals import IntervalSettler, SettledInterval, SettledRun
+from wattlease.reports.settlement.meter_clock import check_clock
 from wattlease.reports.settlement.metered import MeteredLoad
 from wattlease.reports.settlement.owing import covers, covers_reserve, obligations
+from wattlease.reports.settlement.trials import check_senders, is_trial
 
 LONGEST_EVENT = timedelta(days=7)
 PLAUSIBLE_RATIOS = 0.8, 1.9
@@ -80,25 +82,33 @@ def months_needed(month: str, contract: Contract) -> list[str]:
 
 
 def settle_month(
-    statements: Sequence[Statement], contract: Contract, meter: MeterSeries
+    statements: Sequence[Statement],
+    contract: Contract,
+    meter: MeterSeries,
+    hours: Sequence[HourView] = (),
 ) -> SettledMonth:
     """`statements` are of `months_needed`, in the contract's time zone, with their terms.
 
-    Raises `ValueError` if a reading is missing that could change the money.
+    `hours` are the cluster's history of those months. Raises `ValueError` if a reading is missing
+    that could change the money, or if it is unclear who called an event or when a reading was.
     """
     statement, terms = statements[-1], baseline_terms(contract)
     load = MeteredLoad(meter, contract)
-    asked = obligations([event for each in statements for event in each.terms], contract)
+    clock_notes = list(check_clock(meter, hours, contract))
+    sold = [event for each in statements for event in each.terms if not is_trial(event, contract)]
+    asked = obligations(sold, contract)
     settler = IntervalSettler(asked, load, contract, terms)
     since_s, until_s = (edge.timestamp() for edge in month_span(statement.month, contract.zone))
     runs = settler.settle(since_s, until_s if statement.complete else min(until_s, load.until_s))
     intervals = [interval for run in runs for interval in run.intervals]
     reserves = [each for each in statement.reserves if covers_reserve(contract, each.id)]
-    events = [event for event in statement.terms if covers(contract, event)]
+    events = [x for x in statement.terms if covers(contract, x) and not is_trial(x, contract)]
+    check_senders([x.event for x in asked if since_s < x.until_s and x.since_s < until_s], contract)
     notes = [
+        *clock_notes,
         *_unfinished(statement, settler.count(since_s, until_s) - len(intervals)),
         *_implausible(statement, meter, since_s, until_s),
-        *_left_out(statement, events, reserves),
+        *_left_out(statement, contract, events, reserves),
     ]
     return SettledMonth(
         statement=statement,
@@ -178,12 +188,17 @@ def _implausible(
 
 
 def _left_out(
-    statement: Statement, events: list[StatedTerms], reserves: list[StatedReserve]
+    statement: Statement,
+    contract: Contract,
+    events: list[StatedTerms],
+    reserves: list[StatedReserve],
 ) -> Iterator[str]:
-    ours = {event.id for event in events}
+    trials = [event.id for event in statement.terms if is_trial(event, contract)]
+    named = {*trials, *(event.id for event in events)}
     for text, names in {
+        "The site's own trials, which nobody pays for": trials,
         "Events of other contracts, which this one does not pay for": [
-            event.id for event in statement.terms if event.id not in ours
+            event.id for event in statement.terms if event.id not in named
         ],
         "Reserves of other contracts": [x.id for x in statement.reserves if x not in reserves],
         "Reserves that count as unavailable only because the month's history is not kept": [

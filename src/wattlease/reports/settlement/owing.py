@@ -34,8 +34,12 @@ class OwedEnergy(NamedTuple):
 def covers_reserve(contract: Contract, name: str) -> bool:
     if contract.reserves is None:
         return contract.programme is None
-    patterns = [*map(composed, contract.reserves)]
-    return composed(name) in patterns or any(fnmatchcase(composed(name), x) for x in patterns)
+    return is_among(name, contract.reserves)
+
+
+def is_among(name: str, patterns: Sequence[str]) -> bool:
+    name = composed(name)
+    return any(name == each or fnmatchcase(name, each) for each in map(composed, patterns))
 
 
 def covers(contract: Contract, event: StatedTerms) -> bool:
