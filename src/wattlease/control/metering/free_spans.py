@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S
@@ -53,6 +53,20 @@ class FreeSpans:
     def forget_since(self, calendar_s: float) -> None:
         while len(self._spans) > 1 and self.last_s > calendar_s:
             self._covered_s -= self._spans.pop().length_s
+
+    def take_out(self, since_s: float, gone_w: float) -> None:
+        """So much of the power since that calendar time turns out not to have been drawn."""
+        for back in range(1, len(self._spans) + 1):
+            if (span := self._spans[-back]).end_s <= since_s:
+                return
+            less_w = gone_w * min((span.end_s - since_s) / span.length_s, 1.0)
+            self._spans[-back] = replace(
+                span,
+                power_w=span.power_w - less_w,
+                load_w=span.load_w - less_w,
+                under_w=max(span.under_w - less_w, 0.0),
+                over_w=span.over_w + less_w,  # It may have fallen silent first, and off later.
+            )
 
     def newest(self, before_s: float = NEVER) -> list[FreeSpan]:
         """Oldest first, from a little over a baseline's worth before a calendar time."""

@@ -9,6 +9,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.metering.cadence import SampleCadence
+from wattlease.control.metering.crashes import Crashes
 from wattlease.control.metering.doubts import scope_doubts_w
 from wattlease.control.metering.history import History
 from wattlease.control.metering.holds import HallHolds
@@ -71,6 +72,7 @@ class PowerRecorder:
         )
         self._worked_at, self._cadence = LONG_AGO, SampleCadence()
         self._overcount_j: Floats | float = 0.0
+        self._crashes = Crashes(self.history, self.commitments)
         self.recorder = TraceRecorder(
             self.inventory,
             self.ledger,
@@ -93,6 +95,7 @@ class PowerRecorder:
         if history.held.any() or self.recorder.busy:
             self.recorder.note_exits(snapshot.now)
         self._overcount_j = self._overcount_j + np.append(overcount_j, overcount_j.sum())
+        self._crashes.note(snapshot)
         whole = history.close_second(snapshot.calendar_s)
         # A recovery is timed to a part of a second, and a site meter is checked against each round.
         closely = self.holds.recovering or self.inventory.site_metered
