@@ -18,7 +18,7 @@ def unsure_power(likeliest_mw: float, range_mw: tuple[float, float] | None) -> s
     if range_mw is None:
         return f"{power(likeliest_mw)}"
     least, most = power(range_mw[0], ROUND_DOWN), power(range_mw[1], ROUND_UP)
-    return f"{power(likeliest_mw)} ({least} to {most}, since some servers were unread)"
+    return f"{power(likeliest_mw)} ({least} to {most}, as servers were unread or load moved)"
 
 
 def at_most(value_mw: float | None) -> str | None:

@@ -22,7 +22,7 @@ class BaselineDoubt(Struct, frozen=True):
     over_w: float = 0.0
     """With `under_w`: how far the truth may be under the stated baseline, and how far over."""
     explained_w: float = 0.0
-    """How large `under_w` can be with no more silent servers than the fault budget allows."""
+    """How large `under_w` can be, as load moves and the fault budget's servers are silent."""
     guessed_w: float = 0.0
     """The part of the baseline that stands for seconds which nobody recorded."""
 

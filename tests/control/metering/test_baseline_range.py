@@ -166,3 +166,18 @@ def test_a_job_whose_slices_never_stop_is_not_paused_to_be_measured():
     for _ in range(40):
         live.wait(0.5)
         assert not live.leader.probes.stops.pauses(live.leader.latest.now).any()
+
+
+@pytest.mark.parametrize("ago_s", [0.6, 1.4, 5, 10.3])
+def test_a_step_in_the_load_puts_no_baseline_out(ago_s):
+    """Stray load ends by no order of the leader's, so only its meters show it."""
+    stray = JobGroup("work", 8, registered=False, work_s=12)
+    live = LiveSite(20, jobs=(JobGroup("work", 12), stray))
+    live.wait(12 + ago_s)
+    event = live.event("e", 10, drop_mw=0.001)
+    [period] = live.ask(api.GetTrace("e")).baseline_periods
+    least_mw, most_mw = event.baseline_range_mw or [event.baseline_mw] * 2
+    assert event.result == "accepted"
+    assert (period.until - period.since).total_seconds() == pytest.approx(10, abs=0.01)
+    truth_mw = live.window_mw(period.since, period.until).mean()
+    assert least_mw * (1 - METERS) <= truth_mw <= most_mw * (1 + METERS)

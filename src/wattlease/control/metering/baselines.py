@@ -20,6 +20,8 @@ from wattlease.model.seconds import UNWATCHED_S
 
 FRESH_S = BASELINE_S + 2.0
 """A baseline that reaches further back than this has an event in it."""
+STEADY = 0.003
+"""Load that moves a baseline by less than this share leaves it within the 0.5% that is promised."""
 NOISE_READINGS = 1.5
 """The table wanders by less than this many times the noise of one reading of all its meters."""
 
@@ -50,19 +52,24 @@ class Baselines:
 
     def doubt(self, snapshot: SiteSnapshot, scope: int, before_s: float = NEVER) -> BaselineDoubt:
         """In a second that nobody recorded, its servers may have drawn anything."""
-        inventory, guessed = snapshot.inventory, 0.0
+        inventory, guessed, blur_w = snapshot.inventory, 0.0, 0.0
         if inventory.scopes.is_rack(scope):
             under_w, over_w = (inventory.total(x, scope) for x in server_doubts_w(snapshot))
         else:
             mean = (spans := self.history.free[scope]).mean(before_s)
             under_w, over_w = (mean.under_w, mean.over_w) if mean else (0.0, 0.0)
+            if mean:
+                blur_w = mean.blur_w + spans.lag_doubt_w(before_s)
+                blur_w *= blur_w > STEADY * mean.power_w
             # A new leader can answer before its first reading, which would show a gap until then.
             unread_s = min(before_s, snapshot.calendar_s) - self.history.last_s - UNWATCHED_S
             unread_s = max(unread_s, 0.0) if self.history.is_free[scope] else 0.0
             guessed = min((spans.unrecorded_s(before_s) + unread_s) / BASELINE_S, 1.0)
         guessed_w = guessed and guessed * self.power_w(snapshot, scope, before_s)
         over_w += guessed and max(guessed * most_w(snapshot, scope) - guessed_w, 0.0)
-        figures_w = under_w + guessed_w, over_w, explained_w(snapshot, scope), guessed_w
+        # Load that moves is no fault, so it widens the range and refuses nothing.
+        under_w, over_w = under_w + guessed_w + blur_w, over_w + blur_w
+        figures_w = under_w, over_w, explained_w(snapshot, scope) + blur_w, guessed_w
         return BaselineDoubt(*map(float, figures_w))
 
     def range_w(

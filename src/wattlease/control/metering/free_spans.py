@@ -1,7 +1,7 @@
 """One scope's readings from the times when no event held it down. Its baseline is their mean."""
 
 from collections import deque
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +10,7 @@ from msgspec.structs import astuple, replace
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.loads import FreeSpan
-from wattlease.model.seconds import UNWATCHED_S
+from wattlease.model.seconds import READING_AGE_S, UNWATCHED_S
 from wattlease.model.views import Period
 
 KEPT_SPANS, KEPT_S = 1000, 200.0
@@ -26,6 +26,7 @@ class FreeMean(NamedTuple):
     load_w: float
     under_w: float
     over_w: float
+    blur_w: float
 
 
 class FreeSpans:
@@ -82,7 +83,7 @@ class FreeSpans:
         """Of the last ten free seconds before a time. The oldest span stands for any that lack."""
         sums_j, left_s, figures_w = [0.0] * len(FreeMean._fields), BASELINE_S, None
         for span in reversed(self._spans):
-            figures_w = span.power_w, span.load_w, span.under_w, span.over_w
+            figures_w = span.power_w, span.load_w, span.under_w, span.over_w, span.blur_w
             if (part_s := min(_part_before_s(span, before_s), left_s)) > 0:
                 sums_j = [j + w * part_s for j, w in zip(sums_j, figures_w, strict=True)]
                 if (left_s := left_s - part_s) <= 0:
@@ -91,6 +92,30 @@ class FreeSpans:
             return None
         pairs = zip(sums_j, figures_w, strict=True)
         return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
+
+    def lag_doubt_w(self, before_s: float = NEVER) -> float:
+        """How far that mean can be from the true one of the `named_periods`, as load changes.
+
+        A change that we ordered is counted at once, and any other up to two readings' ages late.
+        """
+        earlier = self.mean(min(before_s, self.last_s) - READING_AGE_S)
+        return (
+            abs(mean.power_w - earlier.power_w)
+            if earlier and (mean := self.mean(before_s))
+            else 0.0
+        )
+
+    def named_periods(self, before_s: float = NEVER) -> list[Period]:
+        """When the power of `periods` was truly drawn. No edge moves into a held second."""
+        if not (periods := self.periods(before_s)):
+            return []
+        age, first, last = timedelta(seconds=READING_AGE_S), periods[0], periods[-1]
+        if last.until - last.since > age:
+            periods[-1] = replace(last, until=last.until - age)
+            for earlier in self.periods(periods[-1].until.timestamp())[:1]:
+                if earlier.until > first.since:
+                    periods[0] = replace(periods[0], since=earlier.since)
+        return periods
 
     def unrecorded_s(self, before_s: float = NEVER) -> float:
         """How many of those ten seconds no reading speaks for. Its two ends bridge a short gap."""

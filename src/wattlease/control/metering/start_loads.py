@@ -38,8 +38,12 @@ class StartLoads:
     def unlogged(self, event: EventRecord, scope: int, calendar: datetime) -> StartLoad | None:
         if not _lacks_its_load(event, calendar.timestamp()):
             return None
-        periods = self.baselines.history.baseline_periods(scope, event.start.timestamp())
-        stale = bool(periods) and (event.start - periods[0].since).total_seconds() >= FRESH_S
+        history, start_s = self.baselines.history, event.start.timestamp()
+        read, periods = (
+            history.baseline_periods(scope, start_s),
+            history.named_periods(scope, start_s),
+        )
+        stale = bool(read) and (event.start - read[0].since).total_seconds() >= FRESH_S
         if event.request.drop_mw or not (stale or event.request.rack):
             return StartLoad(event.start, periods, counts_a_rise=True)
         if (left_w := self._noted_w.get((event.request.id, event.start))) is None:

@@ -26,10 +26,12 @@ from wattlease_lab.record import (
 
 FEW_METERS_ERROR = 0.025
 """Over the root of their number. Two meters keep most of their bias, and some of their noise."""
-LAG_S = 1.5
-"""A reading is this much older than the second that it counts for, at most."""
+LAG_S = 1.0
+"""The seconds that a baseline names end this long before its last reading came in."""
+SLICED_LOSS = 0.2
+"""A sliced job loses at least this share of its speed."""
 STEP_SHARE = 0.1
-"""Of a step in the load, which the guarantee allows as an error."""
+"""Of the load's swings, which one reading a second follows only roughly."""
 UNSEEN_S = 3.0
 """Readings lag, and a failover leaves a gap, so this much of a baseline may be from other times."""
 EDGE_S = 0.5
@@ -62,7 +64,7 @@ def check(
         problems = [_held_meanwhile(sent, spans, earlier)]
         if sent.t_s < _first_other_s(plan, record):
             problems.append(_stale(sent, spans, record, earlier, event))
-        problems.append(_too_wide(plan, record, sent, event))
+        problems.append(_too_wide(plan, record, sent, spans, event))
         if not (metered_wrongly and sent.hall is None):
             problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
@@ -121,7 +123,7 @@ def _stale(
     if len(newest_w) and least_w <= newest_w.mean() <= most_w:
         return None
     first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
-    fresh_s = sent.t_s - BASELINE_S - UNSEEN_S
+    fresh_s = sent.t_s - BASELINE_S - UNSEEN_S - LAG_S
     if first and spans[0][0] < fresh_s and not was_limited(record, fresh_s, sent.t_s):
         return f"goes back to {spans[0][0]:.1f} s, though nothing was held down"
     return None
@@ -167,21 +169,20 @@ def off_the_truth(
     true_w = float(inside.mean())
     error = max(tolerance(servers), min(FEW_METERS_ERROR / sqrt(max(servers, 1)), 0.02))
     step_w = float(np.ptp(around)) * STEP_SHARE
-    read_w = np.concatenate([meter.between(a - LAG_S, b - LAG_S).power_w(hall) for a, b in spans])
-    fair_w = true_w - step_w, true_w + step_w, float(read_w.mean()) if len(read_w) else true_w
     least_w, most_w = range_w
-    if most_w < min(fair_w) - error * true_w or least_w > max(fair_w) + error * true_w:
+    if not least_w - step_w - error * true_w <= true_w <= most_w + step_w + error * true_w:
         stated = f"{least_w / 1e6:.6g} to {most_w / 1e6:.6g} MW"
         return f"is {stated}, and the true one {true_w / 1e6:.6g} MW"
     return None
 
 
 def _too_wide(
-    plan: SimPlan, record: DrillRecord, sent: EventSent, event: EventRecord
+    plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], event: EventRecord
 ) -> str | None:
-    """Any range would hold the truth if it were wide enough, so each watt of it needs a fault.
+    """Any range would hold the truth if it were wide enough, so each watt of it needs a cause.
 
     Only faults of single servers say how many were unread. One more may be between two reports.
+    Load that truly moved, and jobs that were truly slowed, explain the rest.
     """
     faults = [fault for fault in record.lines(FaultLine) if fault.t_s < sent.t_s + UNSEEN_S]
     others = any(fault.target != "agent" for fault in faults)
@@ -190,6 +191,15 @@ def _too_wide(
         return None
     unread = len({name for fault in faults for name in fault.names}) + 1
     least_w, most_w = event.baseline_range_w
-    if most_w - least_w > unread * max(kind.peak_w for kind in plan.scenario.server_types):
+    around = record.meter.between(spans[0][0] - UNSEEN_S, spans[-1][1] + UNSEEN_S)
+    moved_w = 2 * STEP_SHARE * float(np.ptp(around.power_w(sent.hall))) if len(around) else 0.0
+    named = [record.meter.between(a, b + LAG_S).work_share for a, b in spans]
+    slowed = (
+        plan.scenario.servers
+        * float(np.sum(1 - np.concatenate(named)))
+        / max(sum(map(len, named)), 1)
+    )
+    peak_w = max(kind.peak_w for kind in plan.scenario.server_types)
+    if most_w - least_w > moved_w + (unread + slowed / SLICED_LOSS) * peak_w:
         return f"has a range of {(most_w - least_w) / 1e6:.6g} MW, with {unread - 1} servers hit"
     return None

@@ -68,7 +68,7 @@ class LinkWatch:
         if leader is None or (view := leader.latest) is None:  # It has fallen since it answered.
             return BaselineReport(now_s, baseline_w, (baseline_w, baseline_w), [])
         zero_s = outlook.calendar_s - now_s
-        periods = leader.history.baseline_periods(WHOLE_SITE)
+        periods = leader.history.named_periods(WHOLE_SITE)
         spans = [(x.since.timestamp() - zero_s, x.until.timestamp() - zero_s) for x in periods]
         if abs(zero_s - self._zero_s) > MOST_SKEW_S:
             self._zero_s, self._stepped_at = zero_s, now_s
