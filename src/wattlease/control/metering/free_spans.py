@@ -1,7 +1,7 @@
 """One scope's readings from the times when no event held it down. Its baseline is their mean."""
 
 from collections import deque
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import numpy as np
@@ -106,16 +106,13 @@ class FreeSpans:
         )
 
     def named_periods(self, before_s: float = NEVER) -> list[Period]:
-        """When the power of `periods` was truly drawn. No edge moves into a held second."""
-        if not (periods := self.periods(before_s)):
-            return []
-        age, first, last = timedelta(seconds=READING_AGE_S), periods[0], periods[-1]
-        if last.until - last.since > age:
-            periods[-1] = replace(last, until=last.until - age)
-            for earlier in self.periods(periods[-1].until.timestamp())[:1]:
-                if earlier.until > first.since:
-                    periods[0] = replace(periods[0], since=earlier.since)
-        return periods
+        """When the power of `periods` was truly drawn. No edge may move into a held second."""
+        if len(periods := self.periods(before_s)) != 1:
+            return periods
+        earlier = self.periods(periods[0].until.timestamp() - READING_AGE_S)
+        if len(earlier) != 1 or earlier[0].since >= periods[0].since:
+            return periods
+        return [replace(earlier[0], power_mw=periods[0].power_mw)]
 
     def unrecorded_s(self, before_s: float = NEVER) -> float:
         """How many of those ten seconds no reading speaks for. Its two ends bridge a short gap."""
