@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import ACKNOWLEDGED, confirmed
 from wattlease.control.bounds.allowances import meter_deviation
 from wattlease.control.bounds.bound import Bound, bound
@@ -124,7 +124,18 @@ class ReadTerms(ServerTerms):
         return 0.0
 
     def ripple_w(self, scope: int) -> float:
-        return self._acknowledged.ripple_w(scope) if scope in self._limited else 0.0
+        """Slices that are only beginning already count as running, which leaves them no peak."""
+        if scope not in self._limited:
+            return 0.0
+        view, envelope, ripple_w = self.view, self.view.envelope, self._acknowledged.ripple_w(scope)
+        if not (beginning := envelope.newly_sliced & ~view.silent).any():
+            return ripple_w
+        draws, cap_w = envelope.draws, np.maximum(envelope.changes.proved_cap_w, envelope.top_cap_w)
+        top_w = np.minimum(draws.high_w, np.where(draws.capless, NEVER, cap_w))
+        above_w = np.maximum(top_w * (1 + draws.overshoot) - self.level_w, 0) * beginning
+        others_w = view.ripple_under_w(envelope.top_run | beginning, scope)
+        others_w = others_w + view.former_slices_w(scope)
+        return min(ripple_w, float(others_w.max()) + view.inventory.total(above_w, scope))
 
     def sudden_failure_w(self, scope: int) -> float | None:
         """Nothing can make up for a cap that has already failed, so they count in whole servers."""
