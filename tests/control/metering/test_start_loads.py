@@ -5,6 +5,7 @@ import pytest
 from tests.control.events.test_schedules import intervals, submit
 from tests.control.live import LiveSite
 from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
 
 JOB_MW = 0.00495
 SITE, HALL, OTHER_HALL = {}, {"hall": "1"}, {"hall": "0"}
@@ -116,3 +117,16 @@ def test_leases_that_lapsed_in_the_other_event_are_no_fall_in_load(live, limited
         controller.kill()
         live.world.after(25, controller.revive)
     assert figures_after(live, answer).counted_from_mw == answer.baseline_mw
+
+
+def test_load_that_came_during_the_other_event_counts_too():
+    live = LiveSite(layout={"halls": 2}, jobs=(JobGroup("work", 16),))
+    whole_mw = live.power_mw() + 2 * JOB_MW
+    accepted(live, "first", 10, hold_s=90, drop_mw=0.003, **OTHER_HALL)
+    live.wait(12)
+    for number in range(4):
+        live.submit(f"new{number}")
+    live.wait(45)
+    assert live.status().jobs["running"] == 18, "only the free hall starts its two"
+    answer = accepted(live, "e", 10, hold_s=10, limit_mw=whole_mw - 0.01)
+    assert figures_after(live, answer).counted_from_mw == pytest.approx(whole_mw, rel=0.015)

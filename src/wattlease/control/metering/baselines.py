@@ -110,6 +110,14 @@ class Baselines:
             return self.power_w(snapshot, scope)
         return mean.power_w - self._fall_w(snapshot, scope, mean)
 
+    def start_load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
+        """The same, or more if load has come since. No promise counts on that, but a report may."""
+        mean = self.history.free[scope].mean()
+        risen_w = self._servers_load_w(snapshot, scope) - mean.load_w if mean else 0.0
+        if mean and risen_w > self._noise_w(snapshot, scope, mean):
+            return mean.power_w + risen_w
+        return self.load_w(snapshot, scope)
+
     def unheld_w(self, snapshot: SiteSnapshot, scope: int = WHOLE_SITE) -> float:
         """What its present jobs would draw under no limit, by the table of loads."""
         return self._servers_load_w(snapshot, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
@@ -132,7 +140,8 @@ class Baselines:
         if fall_w > 0 and (beyond_w := mean.power_w - overhead_w - was_w) > 0:
             jobs_w = was_w - snapshot.inventory.total(snapshot.inventory.idle_w, scope)
             fall_w += beyond_w * fall_w / max(jobs_w, fall_w)
-        noise = (
-            NOISE_READINGS * snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
-        )
-        return fall_w if fall_w > max(noise, EXACT) * mean.power_w else 0.0
+        return fall_w if fall_w > self._noise_w(snapshot, scope, mean) else 0.0
+
+    def _noise_w(self, snapshot: SiteSnapshot, scope: int, mean: FreeMean) -> float:
+        share = snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
+        return max(NOISE_READINGS * share, EXACT) * mean.power_w

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from datetime import datetime
 from functools import cache, partial
+from math import isclose
 
 from wattlease.control.metering.baselines import FRESH_S, Baselines
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -17,7 +18,7 @@ class StartLoads:
     """It is the mean of the scope's last free seconds, if those came just before the start.
 
     A scope that is held down has only old ones, even if just one of its racks is held. A rack has
-    none at all. For those, the table of loads says what is left.
+    none at all. For those, the table of loads says what there is now.
     """
 
     ledger: Ledger
@@ -48,13 +49,13 @@ class StartLoads:
             return StartLoad(event.start, periods, counts_a_rise=True)
         if (left_w := self._noted_w.get((event.request.id, event.start))) is None:
             return None
-        is_news = not periods or left_w < mean_mw(periods) * 1e6 * (1 - EXACT)
+        is_news = not periods or not isclose(left_w, mean_mw(periods) * 1e6, rel_tol=EXACT)
         return StartLoad(event.start, periods, left_w if is_news else None, counts_a_rise=True)
 
     def _load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         if snapshot.inventory.scopes.is_rack(scope):
             return float(self.baselines.power_w(snapshot, scope))
-        return float(self.baselines.load_w(snapshot, scope))
+        return float(self.baselines.start_load_w(snapshot, scope))
 
 
 def _lacks_its_load(event: EventRecord, calendar_s: float) -> bool:
