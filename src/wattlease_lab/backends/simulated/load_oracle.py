@@ -5,9 +5,11 @@ baseline less the load that has gone since. Both ways of getting that wrong are 
 second, whether or not anybody asks for a drop.
 """
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from heapq import nlargest
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.record import MeterSample
 
 EVERY_S = 1.0
 NEWS_S = 6.0
@@ -56,6 +59,8 @@ class LoadOracle:
         self._placed: set[tuple[int, int]] = set()
         """Each server, with every job that a leader has had on it."""
         self._seen_s = self._checked_s = -np.inf
+        self._times_s: list[float] = []
+        self._samples: list[MeterSample] = []
         self._idle_w: Floats | None = None
         self._terms_s: dict[int, tuple[float, float]] = {}
         """When each leader took office, and when it was last seen."""
@@ -76,8 +81,10 @@ class LoadOracle:
             for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
                 self.findings = self.findings or [Finding("load", f"scope {scope}: {problem}")]
 
-    def step(self, now_s: float) -> None:
+    def step(self, now_s: float, sample: MeterSample) -> None:
         """Follow the plant while no leader looks, or a job's end would be dated too early."""
+        self._times_s.append(now_s)
+        self._samples.append(sample)
         if self._idle_w is not None and now_s > self._seen_s + 1.5 * EVERY_S:
             self._follow_plant(now_s, self._idle_w)
 
@@ -117,6 +124,10 @@ class LoadOracle:
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
         gone_w = self._most_gone_w(leader, snapshot, scope, ranks, baseline_w)
+        if fallen_w <= gone_w + METER_SHARE * baseline_w:
+            return
+        # A job may have ended on a silent server before the baseline, which then had it as a guess.
+        gone_w += max(baseline_w - beyond_w - self._true_mean_w(scope, edges_s), 0.0)
         if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(edges_s[1:]):
             yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
 
@@ -134,11 +145,13 @@ class LoadOracle:
         gone_w = inventory.total(inventory.idle_w * crashed, scope)
         gone_w += sum(x.high_w - x.low_w * self._must_count(x, leader) for x in ranks)
         # Fans truly draw less for a while after a job has stood still.
-        gone_w += self._fans_share * baseline_w
-        # A job may have ended on a silent server before the baseline, which then had it as a guess.
-        if range_w := leader.baselines.range_w(snapshot, scope, baseline_w):
-            gone_w += baseline_w - range_w[0]
-        return gone_w
+        return gone_w + self._fans_share * baseline_w
+
+    def _true_mean_w(self, scope: int, edges_s: list[float]) -> float:
+        places = [bisect_left(self._times_s, edge_s) for edge_s in edges_s]
+        periods = (self._samples[a : b + 1] for a, b in zip(places[::2], places[1::2], strict=True))
+        samples = [sample for period in periods for sample in period] or self._samples[-1:]
+        return fmean(x.site_w if scope == WHOLE_SITE else x.halls_w[scope] for x in samples)
 
     def _was_logged(self, edges_s: list[float]) -> bool:
         """A leader that falls as a hold begins or ends may leave no figures in the log.
