@@ -117,12 +117,12 @@ class ContractOracle:
         buyers = self._buyers
         promises = [_promise_of(x) for x in buyers.sales if x.answer.result == "accepted"]
         promises += (each for schedule in buyers.schedules for each in self._promises_of(schedule))
+        stacked_mw = {sale.answer.id: sale.answer.stacked_mw for sale in buyers.sales}
         for each in promises:
             if each.drop_mw:
                 times_s = each.asked_s, each.from_s, each.to_s
-                yield OwedDrop(
-                    each.name, each.programme, buyers.contracts.hall, *times_s, each.drop_mw
-                )
+                mw = each.drop_mw, stacked_mw.get(each.name)
+                yield OwedDrop(each.name, each.programme, buyers.contracts.hall, *times_s, *mw)
 
     def _check_sale(
         self, sale: Sale, promise: _Promise, claims: list[AskedHold]

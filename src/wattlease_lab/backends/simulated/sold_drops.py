@@ -20,6 +20,9 @@ from wattlease_lab.checks.reserves import LEAST_SCORE
 from wattlease_lab.checks.windows import BASELINE_S
 from wattlease_lab.record import Floats, MeterTrace
 
+SAME_S, SAME_MW = 0.2, 1e-6
+"""Windows that overlap by less, as clocks differ, are neighbours."""
+
 
 class OwedDrop(NamedTuple):
     name: str
@@ -29,13 +32,33 @@ class OwedDrop(NamedTuple):
     from_s: float
     to_s: float
     mw: float
+    stacked_mw: float | None = None
+    """As its answer states it. A schedule's does not."""
 
 
 def drops_of(commitments: list[Commitment]) -> Iterator[OwedDrop]:
     """A limit sells no drop, and one from the grid's own baseline none from the load."""
     for each in commitments:
         if (sent := each.sent).drop_mw and not each.shown_as_limit:
-            yield OwedDrop(sent.id, None, sent.hall, sent.t_s, each.due_s, each.end_s, sent.drop_mw)
+            times_s, mw = (sent.t_s, each.due_s, each.end_s), (sent.drop_mw, each.answer.stacked_mw)
+            yield OwedDrop(sent.id, None, sent.hall, *times_s, *mw)
+
+
+def check_stacking(drops: list[OwedDrop]) -> Iterator[Finding]:
+    """Whichever came last, the deepest target of a scope must have all its buyers' drops in it.
+
+    The checks of each target take `stacked_mw` from the answer, so this holds it to the requests.
+    """
+    for drop in drops:
+        at_s = drop.from_s + SAME_S
+        owed = [x for x in drops if x.hall == drop.hall and x.from_s < at_s < x.to_s - SAME_S]
+        stated_mw = [x.mw + x.stacked_mw for x in owed if x.stacked_mw is not None]
+        if owed and len(stated_mw) == len(owed) and max(stated_mw) < _bought_mw(owed) - SAME_MW:
+            names, sold = ", ".join(each.name for each in owed), f"{_bought_mw(owed):.4g} MW"
+            message = (
+                f"{names} were sold {sold}, and no target is over {max(stated_mw):.4g} MW down"
+            )
+            yield Finding("sold twice", message)
 
 
 def check(
