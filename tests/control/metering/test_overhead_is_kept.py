@@ -1,6 +1,7 @@
 """No server is raised into load that only the site meter shows, whatever becomes of that meter."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.metering.test_lost_phase import COOLING_W, CooledSite
 from tests.control.power.test_booked_drops import restart_controllers
@@ -59,3 +60,11 @@ def test_a_phase_that_is_lost_in_a_deep_cut_makes_no_room(after_s):
     live.wait(after_s)
     live.shown = lambda servers_w: (servers_w + cooling_w) * 2 / 3 + live.world.t_s  # Not frozen.
     assert_met(live, answer, cooling_w)
+
+
+def test_a_likely_overhead_that_was_logged_too_early_is_logged_again():
+    live = busy_site()
+    loads = live.leader.ledger.state.loads
+    early = replace(loads.overhead, likely_w=0.0)
+    again = live.leader.site_meter.unlogged(early, live.leader.latest.now)
+    assert again.likely_w == pytest.approx(COOLING_W, rel=0.05)
