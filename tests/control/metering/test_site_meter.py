@@ -301,3 +301,19 @@ def test_a_new_leader_does_not_believe_the_value_at_which_the_meter_was_given_up
         successor.compare_with(Servers(now := now + 1, load_w, load_w, load_w, 0.0))
         successor.read(reading_w, leader.latest, now)
         assert (successor.fault(now) is None) == believed
+
+
+def test_a_fall_that_the_meter_shows_first_refuses_nothing():
+    metered = Metered()
+    leader = metered.cluster.leader()
+    leader.call(leader.life, leader.site_meter, 0.8 * metered.cluster.samples[-1].site_w)
+    metered.world.run_for(0.3)
+    assert metered.cluster.leader().core.leader.history.meter.contradiction
+    assert metered.submit().result == "accepted"
+
+
+def test_a_fall_that_the_servers_do_not_bear_out_refuses_after_that():
+    metered = Metered()
+    metered.shown = lambda true_w: 0.8 * true_w
+    metered.world.run_for(4)
+    assert "servers' own meters show" in metered.submit().reason
