@@ -13,6 +13,7 @@ from wattlease.control.bounds.readings import ReadTerms
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.changes import Changes
 from wattlease.ledger.records import RollCall
+from wattlease.model.leases import STUCK
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 SURE_CAPS = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0)
@@ -86,3 +87,26 @@ def test_a_server_that_took_the_last_leaders_raise_unheard_falls_from_its_readin
         standing = copy_with(snapshot.envelope.standing, cap_w=caps_w, silent=np.full(4, silent))
         changes.note(standing, snapshot.draws, caps_w, draws_w, np.full(4, -1))
     assert changes.was_w.min() > 0.97 * WORK.busy_w
+
+
+def test_stray_load_that_a_new_leader_finds_falling_may_fall_from_its_peak():
+    live = LiveSite(4, jobs=(JobGroup("work", 4, registered=False),), physics=SURE_CAPS)
+    snapshot, changes = live.snapshot(), Changes(live.leader.inventory)
+    draw_w = live.leader.server_table.readings["draw_w"]
+    standing = copy_with(snapshot.envelope.standing, cap_w=np.full(4, GPU.min_cap_w, np.float32))
+    changes.note(standing, snapshot.draws, standing.cap_w, draw_w, np.full_like(draw_w, -1))
+    assert changes.was_w.min() == changes.from_w.min() == GPU.peak_w
+
+
+@pytest.mark.parametrize(("low_share", "still_failing"), [(1.035, True), (1.1, False)])
+def test_a_low_reading_at_the_bottom_of_a_swing_clears_no_stuck_cap(low_share, still_failing):
+    live = LiveSite(4, physics=SURE_CAPS)
+    snapshot, changes = live.snapshot(), Changes(live.leader.inventory)
+    cap_w, unsliced = np.full(4, GPU.min_cap_w, np.float32), np.zeros(4, bool)
+    capped = copy_with(snapshot.envelope.standing, cap_w=cap_w)
+    changes.note(capped, snapshot.draws, cap_w, cap_w, np.full(4, -1))
+    stuck = copy_with(capped, flags=capped.flags | STUCK)
+    assert changes.failing(stuck, low_share * cap_w, unsliced, 1.5 * cap_w).all()
+    later = copy_with(capped, now=capped.now + 5, heard=capped.heard + 5)
+    failing = changes.failing(later, low_share * cap_w, unsliced, 1.025 * cap_w)
+    assert failing.tolist() == [still_failing] * 4

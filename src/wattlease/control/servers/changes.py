@@ -130,7 +130,7 @@ class Changes:
         cap_w, running = standing.cap_w[at], standing.running[at]
         tried = (cap_w == self._cap_w[at]) & (running == self._running[at])
         # A cap at about what the job wants looks the same whether it works or not.
-        tried &= cap_w * (1 + self._misread) < low_w[at]
+        tried &= cap_w * (1 + 2 * self._misread) < low_w[at]
         tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
         # An agent that has restarted reports no failure, whatever its meter shows.
         tried &= draw_w[at] <= cap_w * (1 + self._misread)
@@ -361,7 +361,10 @@ class Changes:
         running, heard, first = standing.running[at], standing.heard[at], self._cap_w[at] == 0
         was_w = self._level_before_w(standing, draws, at, ran, draw_w)
         falling = draw_w > FAR_ABOVE * np.where(running, standing.cap_w[at], level_w)
-        was_w = np.where(first, np.where(falling, draw_w, level_w), was_w)
+        # Load of no known job may be at the bottom of a swing, with its new cap yet to bite.
+        unknown = running & (standing.phase[at] == Phase.EMPTY.value)
+        seen_w = np.maximum(draw_w, draws.high_w[at] * unknown)
+        was_w = np.where(first, np.where(falling, seen_w, level_w), was_w)
         # A reading stands through a trim only if it stood before it.
         stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
         stood &= running == ran[at]  # A stop that is counted on for nothing may yet give all.
@@ -369,7 +372,7 @@ class Changes:
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self.capped_at[at[first]] = self.at[at[first]]
         # A further cap starts from where that order has got to, and not from where it leads.
-        self.from_w[at] = np.where(first & falling & running, draw_w, self.from_w[at])
+        self.from_w[at] = np.where(first & falling & running, seen_w, self.from_w[at])
         self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
         self.stopped_at[at] = np.where(self._by_stop[at], heard, self.stopped_at[at])
         started = running & ~ran[at] & ~first
