@@ -22,11 +22,7 @@ BROKEN = {
     "fleet-519850780": {"load"},
     "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
-    "large-519852623": {"envelope"},
-    "large-519853178": {"envelope"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
-    "plain-519852285": {"load"},
-    "plain-519852690": {"load"},
     "racks-519851437": {"target"},
     "standing-limits-519852079": {"ramp"},
 }

@@ -56,8 +56,8 @@ class LoadOracle:
         self._fans_share = fans_share
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
-        self._placed: set[tuple[int, int]] = set()
-        """Each server, with every job that a leader has had on it."""
+        self._placed: dict[tuple[int, int], float] = {}
+        """By server and job: when a leader last had it there."""
         self._seen_s = self._checked_s = -np.inf
         self._times_s: list[float] = []
         self._samples: list[MeterSample] = []
@@ -71,7 +71,7 @@ class LoadOracle:
         """`beyond_w` is what the site truly draws beside its servers."""
         if snapshot.inventory.names != self._names:
             return
-        self._placed.update(enumerate(snapshot.allocations.number.tolist()))
+        self._placed |= dict.fromkeys(enumerate(snapshot.allocations.number.tolist()), now_s)
         if now_s < self._checked_s + EVERY_S:
             return
         self._checked_s, self._idle_w = now_s, snapshot.inventory.idle_w
@@ -119,7 +119,7 @@ class LoadOracle:
         jobs_w = sum(x.mean_w(edges_s) for x in ranks)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
         rest_w = max(rest_w, baseline_w - jobs_w)
-        left_w = rest_w + self._most_left_w(leader, snapshot, scope, ranks)
+        left_w = rest_w + self._most_left_w(leader, snapshot, scope, ranks, since_s)
         fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
@@ -162,13 +162,13 @@ class LoadOracle:
         return not any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
 
     def _most_left_w(
-        self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+        self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank], since_s: float
     ) -> float:
         """Of ranks that may still run, and of live jobs that may have been sent away.
 
         Such a job counts once, however many of the scope's servers it has been on.
         """
-        draws_w = self._unlaunched_w(snapshot, scope, ranks)
+        draws_w = self._unlaunched_w(snapshot, scope, ranks, since_s)
         for rank in ranks:
             draws_w[rank.job].append(rank.high_w)
         may_run = [rank for rank in ranks if self._may_run(rank, snapshot)]
@@ -181,18 +181,18 @@ class LoadOracle:
         return sum(sum(nlargest(count, draws_w[number])) for number, count in counts.items())
 
     def _unlaunched_w(
-        self, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+        self, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank], since_s: float
     ) -> defaultdict[int, list[float]]:
         """By job, for each rank that was placed there and never launched: its draw elsewhere.
 
-        One that waits there now counts too, if it last ran there before any of `ranks`.
+        So does one that has waited there since the baseline, if it last ran there before that.
         """
         inventory, draws_w = snapshot.inventory, defaultdict(list)
         inside, most_w = inventory.within(scope), inventory.peak_w - inventory.idle_w
         ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
         lately = {(rank.job, rank.server) for rank in ranks}
-        for server, job in self._placed:
-            waits_again = snapshot.allocations.number[server] == job and (job, server) not in lately
+        for (server, job), placed_s in self._placed.items():
+            waits_again = placed_s > since_s and (job, server) not in lately
             if inside[server] and (waits_again or (job, server) not in self._ranks):
                 draws_w[job].append(ran_w.get(job, float(most_w[server])))
         return draws_w
