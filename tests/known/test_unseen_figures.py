@@ -1,0 +1,47 @@
+"""Figures that rest on moments which no leader has seen."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.control.metering.test_start_loads import OTHER_HALL, accepted, figures_after
+from tests.known.marks import known, require, setting_up
+from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+pytestmark = [pytest.mark.full, pytest.mark.virtual]
+
+
+@known("no report dates a job's end, so the next leader takes it to have come before the start")
+def test_jobs_that_end_in_a_failover_just_after_a_limits_start_stay_in_its_load():
+    with setting_up():
+        live = LiveSite(layout={"halls": 2})
+        accepted(live, "first", 10, hold_s=50, drop_mw=0.003, **OTHER_HALL)
+        live.wait(15)
+        answer = accepted(live, "e", 10, hold_s=10, notice_s=5, limit_mw=0.11)
+        live.wait(live.seconds(answer.start) - live.world.t_s)
+        live.cluster.leader().kill()
+        live.wait(0.3)
+        for server in live.cluster.servers[-2:]:
+            server.agent.hardware.stop("done")
+    assert figures_after(live, answer).counted_from_mw == answer.baseline_mw
+
+
+@known("a server that is given a job counts as idle until its launch, whatever else it draws")
+def test_light_stray_load_stays_in_the_bound_of_a_server_that_is_given_a_job():
+    light = replace(WORK, name="light", busy_w=1.45 * GPU.idle_w)
+    jobs = JobGroup("work", 3), JobGroup("light", 1, registered=False)
+    live = LiveSite(4, workloads=(WORK, light), jobs=jobs)
+    [stray] = live.cluster.plant.unregistered()
+    live.send(api.SubmitJob("new", api.JobSpec("work")))
+    shares = []
+    for _ in range(100):
+        live.wait(0.05)
+        view = live.leader.latest
+        if view.allocations.number[stray] and not view.envelope.top_run[stray]:
+            high_w = confirmed(view, view.now).terms.level_w[stray]
+            shares.append(live.cluster.plant.draws()[stray] / high_w)
+    require(shares, "the job was not placed on that server")
+    assert max(shares) <= 1.02
