@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from datetime import datetime
 from functools import cache, partial
+from math import isclose
 
 from wattlease.control.metering.baselines import FRESH_S, Baselines
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -17,7 +18,7 @@ class StartLoads:
     """It is the mean of the scope's last free seconds, if those came just before the start.
 
     A scope that is held down has only old ones, even if just one of its racks is held. A rack has
-    none at all. For those, the table of loads says what is left.
+    none at all. For those, the table of loads says what there is now.
     """
 
     ledger: Ledger
@@ -38,19 +39,23 @@ class StartLoads:
     def unlogged(self, event: EventRecord, scope: int, calendar: datetime) -> StartLoad | None:
         if not _lacks_its_load(event, calendar.timestamp()):
             return None
-        periods = self.baselines.history.baseline_periods(scope, event.start.timestamp())
-        stale = bool(periods) and (event.start - periods[0].since).total_seconds() >= FRESH_S
+        history, start_s = self.baselines.history, event.start.timestamp()
+        read, periods = (
+            history.baseline_periods(scope, start_s),
+            history.named_periods(scope, start_s),
+        )
+        stale = bool(read) and (event.start - read[0].since).total_seconds() >= FRESH_S
         if event.request.drop_mw or not (stale or event.request.rack):
             return StartLoad(event.start, periods, counts_a_rise=True)
         if (left_w := self._noted_w.get((event.request.id, event.start))) is None:
             return None
-        is_news = not periods or left_w < mean_mw(periods) * 1e6 * (1 - EXACT)
+        is_news = not periods or not isclose(left_w, mean_mw(periods) * 1e6, rel_tol=EXACT)
         return StartLoad(event.start, periods, left_w if is_news else None, counts_a_rise=True)
 
     def _load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         if snapshot.inventory.scopes.is_rack(scope):
             return float(self.baselines.power_w(snapshot, scope))
-        return float(self.baselines.load_w(snapshot, scope))
+        return float(self.baselines.start_load_w(snapshot, scope))
 
 
 def _lacks_its_load(event: EventRecord, calendar_s: float) -> bool:
