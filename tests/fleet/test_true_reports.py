@@ -15,10 +15,11 @@ def claimed_mw(fleet, name, site=None):
     return figures.delivered_mwh * 3600 / figures.window_s
 
 
+@pytest.mark.parametrize("programme", ["local", None])
 @pytest.mark.parametrize("first", ["site", "fleet"])
-def test_a_sites_named_drop_and_its_share_add_up(first):
+def test_a_sites_own_drop_and_its_share_add_up(first, programme):
     fleet = LiveFleet((1, 20))
-    own = fleet.request("own", hold_s=70, drop_mw=0.015, programme="local")
+    own = fleet.request("own", hold_s=70, drop_mw=0.015, programme=programme)
     for asked in sorted(("site", "fleet"), key=lambda each: each != first):
         if asked == "site":
             assert fleet.ask(own, site=0).result == "accepted"

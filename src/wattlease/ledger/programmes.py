@@ -17,6 +17,8 @@ from wattlease.model.shares import HOLD_PREFIX, LIMIT_SUFFIX, PADDING_S
 UNNAMED = ""
 FIRINGS = "\0"
 """Reserves' firings count as a programme of their own. No request can have this name."""
+SHARES = "\1"
+"""So do a fleet's shares, since its buyer is none of the site's own."""
 
 
 class SoldDrop(NamedTuple):
@@ -43,7 +45,11 @@ class SoldDrop(NamedTuple):
 
 
 def programme_of(event: EventRecord) -> str:
-    return FIRINGS if event.reserve else composed(event.request.programme or UNNAMED)
+    return FIRINGS if event.reserve else _asked_for(event.request)
+
+
+def _asked_for(request: EventRequest) -> str:
+    return SHARES if request.id.startswith(HOLD_PREFIX) else composed(request.programme or UNNAMED)
 
 
 def _is_share(request: EventRequest) -> bool:
@@ -105,9 +111,9 @@ class OtherProgrammes:
     """The drops that have been sold outside one request's programme, on any of its servers."""
 
     def __init__(self, request: EventRequest, events: Iterable[EventRecord]) -> None:
-        own = composed(request.programme or UNNAMED)
+        own = _asked_for(request)
         # A request that names no programme keeps its plain target. A firing goes on top of it.
-        shared = {own, FIRINGS} if own == UNNAMED else {own}
+        shared = {own, FIRINGS} if own in (UNNAMED, SHARES) else {own}
         self._drops = [
             drop
             for event in events
@@ -145,8 +151,8 @@ class OtherProgrammes:
 
 
 def sold_beside_shares(events: Iterable[EventRecord]) -> list[tuple[datetime, float]]:
-    """From each time on: what a site owes to named programmes and to reserves, together."""
-    drops = [x for event in events if programme_of(event) != UNNAMED for x in sold_drops(event)]
+    """From each time on: what a site owes to its own buyers and to reserves, together."""
+    drops = [x for event in events if programme_of(event) != SHARES for x in sold_drops(event)]
     for place, drop in enumerate(drops):
         if drop.programme == FIRINGS:  # Firings add to each other too.
             drops[place] = drop._replace(programme=FIRINGS + drop.event)

@@ -117,10 +117,10 @@ class Outlooks:
         admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
         drop_w, limited_by = least_offer(each.offer() for each in admissions)
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
-        # A hold goes on top of what named programmes are owed. An urgent one comes a little later.
+        # A hold goes on top of what the site's buyers are owed. An urgent one comes a little later.
         since, until = unpadded(event)
         until += timedelta(seconds=QUOTED_S * (event.start <= at))
-        sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._named().most_w(since, until)
+        sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._sold().most_w(since, until)
         drop_w = max(drop_w - sold_w, 0.0)
         limited_by += f"; other programmes are owed {watts(sold_w)}" * bool(sold_w)
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
@@ -150,20 +150,20 @@ class Outlooks:
             )
         return msgspec.structs.replace(self._terms, floors=sorted(self._floors.items()))
 
-    def _named(self) -> OtherProgrammes:
+    def _sold(self) -> OtherProgrammes:
         """The drops that the site has sold to others than its fleet."""
         hold = api.EventRequest(HOLD_PREFIX, TYPICAL_DEADLINE_S, TYPICAL_HOLD_S, limit_mw=1.0)
         return OtherProgrammes(hold, self._leader.commitments.events())
 
     def _own_limit(self, now: LeaseTime) -> tuple[float, float] | None:
-        """What is sold to a reserve or a named programme saves the fleet nothing."""
+        """What is sold to a reserve or as a drop saves the fleet nothing."""
         clock, begun = self._leader.clock, self._leader.commitments.begun(now)
         own = [it for it in begun if it.scope == WHOLE_SITE and not it.id.startswith(HOLD_PREFIX)]
         if not (own := [it for it in own if it.slack_w is None]):
             return None
         lowest = min(own, key=lambda it: (it.target_w, it.end))
         event = self._leader.ledger.open_events.get(lowest.id)
-        sold_w = self._named().most_w(event.due, event.end) if event else 0.0
+        sold_w = self._sold().most_w(event.due, event.end) if event else 0.0
         return max(lowest.target_w, 0.0) + sold_w, clock.seconds(lowest.end)
 
 
