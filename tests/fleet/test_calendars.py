@@ -1,7 +1,5 @@
 """A site's seconds prove something only if the fleet has checked the calendar that timed them."""
 
-from math import inf
-
 import pytest
 
 from tests.fleet.live import LiveFleet
@@ -37,6 +35,17 @@ def fail_over(fleet, ahead_s):
     fleet.set_calendars(0, ahead_s)
 
 
+def step_and_fail_over(fleet, ahead_s):
+    """The next leader has been restarted since the step, so only the log can tell it."""
+    step(fleet, ahead_s)
+    leader = fleet.sites[0].leader()
+    followers = (each for each in fleet.sites[0].controllers if each is not leader)
+    for after_s, follower in zip((1.0, 2.5), followers, strict=True):
+        fleet.world.after(after_s, follower.kill)
+        fleet.world.after(after_s + 0.2, follower.revive)
+    fleet.world.after(4, leader.kill)
+
+
 def share_of_target_after(fleet, change, ahead_s):
     fleet.wait(17)
     change(fleet, ahead_s)
@@ -48,13 +57,14 @@ def share_of_target_after(fleet, change, ahead_s):
 def miss_by_being_behind(fleet, change):
     """A leader that sees the step would keep its hold on time, so here none does."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(commitments, "CALENDAR_STEP_S", inf)
+        patch.setattr(commitments.Commitments, "_by_either_calendar", lambda _, limit: limit)
         assert share_of_target_after(fleet, change, -30) > 1.03
 
 
 @pytest.mark.parametrize("ahead_s", [-30, 30])
-def test_a_hold_is_kept_on_time_though_its_sites_calendar_steps(fleet, ahead_s):
-    assert share_of_target_after(fleet, step, ahead_s) <= 1
+@pytest.mark.parametrize("change", [step, fail_over, step_and_fail_over])
+def test_a_hold_is_kept_on_time_though_its_sites_calendar_steps(fleet, change, ahead_s):
+    assert share_of_target_after(fleet, change, ahead_s) <= 1
 
 
 def verdict_once_healed(fleet):

@@ -10,10 +10,14 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from wattlease.model.shares import HOLD_PREFIX
+
 
 class EraBegun(Struct, frozen=True, tag=True):
     name: str
     after_a_step: bool
+    stepped_s: float = 0.0
+    """From format 6: how far ahead that step took the calendar."""
 
 
 class EraChecked(Struct, frozen=True, tag=True):
@@ -30,8 +34,17 @@ class CalendarEra(Struct):
     checked: bool = False
     mistimed: list[str] = []
     """The holds that were traced in an earlier era whose calendar may have been wrong."""
+    stepped_s: dict[str, float] = {}
+    """By open hold: how far ahead the calendar has stepped since it was taken."""
 
-    def apply(self, change: EraChange, traced_holds: Iterable[str]) -> None:
+    def stepped_by(self, more_s: float, open_events: Iterable[str]) -> dict[str, float]:
+        """What `stepped_s` becomes after one more step."""
+        holds = (name for name in open_events if name.startswith(HOLD_PREFIX))
+        return {name: by_s for name in holds if (by_s := self.stepped_s.get(name, 0.0) + more_s)}
+
+    def apply(
+        self, change: EraChange, traced_holds: Iterable[str], open_events: Iterable[str]
+    ) -> None:
         if isinstance(change, EraChecked):
             self.checked |= change.name == self.name
             return
@@ -39,3 +52,4 @@ class CalendarEra(Struct):
         if change.after_a_step or not self.checked:
             self.mistimed = list(traced_holds)
         self.name, self.checked = change.name, False
+        self.stepped_s = self.stepped_by(change.stepped_s, open_events)

@@ -30,6 +30,12 @@ class EraWatch:
         name, offset_s = self._known or ("", 0.0)
         return name if name == tie.era.name and not self._has_left(offset_s) else ""
 
+    def unlogged_step_s(self, tie: FleetTie) -> float:
+        """How far ahead this controller has seen the calendar step since the logged era began."""
+        if self._known is None or self._known[0] != tie.era.name or self.present(tie):
+            return 0.0
+        return self._clock.seconds(0) - self._known[1]
+
     def follow(self, tie: FleetTie, has_a_leader: bool, now: LeaseTime) -> None:
         """A follower takes its leader's word for the era, once both have had time to see a step."""
         if not has_a_leader or self._has_left(self._calm_offset_s):
@@ -42,8 +48,8 @@ class EraWatch:
         if not (tie.tie or tie.shares) or self.present(tie) or self._proposed_in == term:
             return
         self._count += 1
-        saw_a_step = self._known is not None and self._known[0] == tie.era.name
-        begun = EraBegun(f"{term}.{self._count}", saw_a_step)
+        stepped_s = self.unlogged_step_s(tie)
+        begun = EraBegun(f"{term}.{self._count}", bool(stepped_s), stepped_s)
         if append(begun, "", partial(self._begun, begun.name, self._clock.seconds(0))):
             self._proposed_in = term
 
