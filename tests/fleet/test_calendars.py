@@ -106,3 +106,14 @@ def test_failovers_and_a_later_reboot_leave_the_seconds_of_a_checked_calendar_st
     fleet.wait(45)
     reboot(fleet, 0)
     assert verdict_once_healed(fleet) == "kept"
+
+
+def test_a_move_of_the_fleets_own_calendar_shows_at_once_in_how_far_a_sites_is_ahead():
+    fleet = LiveFleet((1,))
+    contact = fleet.fleet.leader().core.leader.sites.contacts["site-0"]
+    fleet.cut(0)
+    for controller in fleet.fleet.controllers:
+        controller.calendar_ahead_s = 0.3
+    fleet.wait(2.5)
+    least_s, most_s = contact.ahead_s
+    assert least_s <= -0.3 <= most_s

@@ -17,6 +17,7 @@ from wattlease.model.shares import (
     SiteTerms,
 )
 from wattlease.model.timing import LONG_AGO, LeaseTime
+from wattlease.replication.clock import CalendarClock
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""
@@ -45,8 +46,8 @@ class ShareWindow:
 
 
 class SiteContact:
-    def __init__(self, record: SiteRecord, now: LeaseTime) -> None:
-        self.record, self.name = record, record.credentials.name
+    def __init__(self, record: SiteRecord, clock: CalendarClock, now: LeaseTime) -> None:
+        self.record, self.name, self._clock = record, record.credentials.name, clock
         self.outlook: SiteOutlook | None = None
         self.heard_at, self._since = LONG_AGO, now
         self.error: str | None = None
@@ -60,7 +61,8 @@ class SiteContact:
         """Of the site's last list of shares, for as long as `shares` is exactly that list."""
         self._listed_at: LogPlace | None = None
         self._newest: LogPlace = 0, 0
-        self._ahead_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
+        self._offsets_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
+        """Bounds on its calendar less this leader's lease clock. The fleet's calendar may move."""
         self._quote: tuple[LeaseTime, float, ShareQuote] | None = None
 
     @property
@@ -95,7 +97,12 @@ class SiteContact:
     @property
     def ahead_s(self) -> tuple[float, float]:
         """The least and the most by which its calendar is ahead of the fleet's."""
-        return max(low for low, _ in self._ahead_s), min(high for _, high in self._ahead_s)
+        (least_s, most_s), own_s = self._offset_s, self._clock.seconds(0)
+        return least_s - own_s, most_s - own_s
+
+    @property
+    def _offset_s(self) -> tuple[float, float]:
+        return max(low for low, _ in self._offsets_s), min(high for _, high in self._offsets_s)
 
     @property
     def fault(self) -> str | None:
@@ -104,7 +111,7 @@ class SiteContact:
 
     @property
     def is_skewed(self) -> bool:
-        return bool(self._ahead_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
+        return bool(self._offsets_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
 
     @property
     def checked_era(self) -> str:
@@ -128,16 +135,16 @@ class SiteContact:
         facts = self.facts
         return bool(facts and facts.baseline_w - facts.fallen_w < load_w * (1 - BASELINE_ERROR))
 
-    def hear_outlook(self, outlook: SiteOutlook, sent_s: float, received_s: float) -> bool:
+    def hear_outlook(self, outlook: SiteOutlook, sent_at: LeaseTime, now: LeaseTime) -> bool:
         """False if a newer one has overtaken it."""
         if not self._is_current(outlook.place) or (
             self.outlook and outlook.place < self.outlook.place
         ):
             return False
         if self.outlook and outlook.era != self.outlook.era:
-            self._ahead_s.clear()
+            self._offsets_s.clear()
         self.outlook, self.error, self.shut_out = outlook, None, False
-        self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
+        self._note_calendar(outlook.calendar_s - now, outlook.calendar_s - sent_at)
         if outlook.shares is not None:
             newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}
             self.shares, self._listed_at = outlook.shares | newer, outlook.place
@@ -179,7 +186,7 @@ class SiteContact:
 
         A site keeps a hold by its own calendar, which may have moved since the hold was made.
         """
-        if self.shut_out or not self._ahead_s:
+        if self.shut_out or not self._offsets_s:
             return not self.shut_out
         (least_s, most_s), (opens_s, closes_s) = self.ahead_s, hold.window_at_site_s
         return opens_s - most_s <= since_s + SLIP_S and closes_s - least_s >= until_s - SLIP_S
@@ -227,6 +234,6 @@ class SiteContact:
         return place[0] == self._newest[0]
 
     def _note_calendar(self, least_s: float, most_s: float) -> None:
-        if self._ahead_s and (least_s > self.ahead_s[1] or most_s < self.ahead_s[0]):
-            self._ahead_s.clear()  # One of the two calendars has stepped.
-        self._ahead_s.append((least_s, most_s))
+        if self._offsets_s and (least_s > self._offset_s[1] or most_s < self._offset_s[0]):
+            self._offsets_s.clear()  # Its calendar has stepped.
+        self._offsets_s.append((least_s, most_s))

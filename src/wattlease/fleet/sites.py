@@ -58,7 +58,8 @@ class Sites:
         known = {name: it for name, it in self.contacts.items() if name != joined}
         records = self.ledger.state.sites
         self.contacts = {
-            name: known.get(name) or SiteContact(it, now) for name, it in records.items()
+            name: known.get(name) or SiteContact(it, self.clock, now)
+            for name, it in records.items()
         }
         self._poll_at = {name: self._poll_at[name] if name in known else now for name in records}
 
@@ -131,7 +132,7 @@ class Sites:
         outlook: SiteOutlook,
         now: LeaseTime,
     ) -> None:
-        if contact.hear_outlook(outlook, self.clock.seconds(sent_at), self.clock.seconds(now)):
+        if contact.hear_outlook(outlook, sent_at, now):
             self._polled[contact.name] = contact
         if then:
             then()
