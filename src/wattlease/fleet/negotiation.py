@@ -291,7 +291,7 @@ class ShareTalks:
         contact = self._sites.contacts.get(site)
         if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
             return None
-        if self.event in contact.shares and contact.shares[self.event].withdrawn:
+        if self._keeper.is_withdrawn(self.event, contact):
             return None
         # Its load may have gone before the drop was asked for, and would then pass for a share.
         if contact.has_less_than(self.stakes[site].unseen_w):

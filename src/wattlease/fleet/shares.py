@@ -102,6 +102,11 @@ class ShareKeeper:
             held = list(self._ledger.unended_holds(contact.name, self._clock.seconds(now)))
         return [event for event in held if not self.wanted(event, contact.name, now)]
 
+    def is_withdrawn(self, event: str, contact: SiteContact) -> bool:
+        """Whether the site's operator has taken it out of this log's event of that id."""
+        share, history = contact.shares.get(event), self._ledger.state.history
+        return bool(share and share.withdrawn and (share.history or history) >= history)
+
     def is_from_lost_log(self, event: str, contact: SiteContact) -> bool:
         """Whether the site has holds for that id which an earlier log of this fleet made.
 

@@ -7,7 +7,7 @@ from wattlease.ledger.figures import start_load_w
 from wattlease.ledger.programmes import sold_beside_shares
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
-from wattlease.ledger.shares import ShareRecord
+from wattlease.ledger.shares import OWN_WITHDRAWALS_FROM_FORMAT, ShareRecord
 from wattlease.model.api import GetShareSeconds
 from wattlease.model.fleet_views import HeldShare, TieView
 from wattlease.model.seconds import EventSeconds, SecondsRun
@@ -28,7 +28,10 @@ def live_holds(state: State, share: ShareRecord | None, at: datetime) -> list[Ev
 def share_state(state: State, name: str, place: LogPlace, at: datetime) -> ShareState:
     share = state.fleet.shares.get(name)
     held = {hold.request.id: hold.confirmed for hold in live_holds(state, share, at)}
-    return ShareState(place, held, withdrawn=bool(share and share.withdrawn_by))
+    if share is None or share.withdrawn_by is None:
+        return ShareState(place, held)
+    history = share.version[0] if state.format >= OWN_WITHDRAWALS_FROM_FORMAT else None
+    return ShareState(place, held, withdrawn=True, history=history)
 
 
 def tie_view(state: State, at: datetime) -> TieView:

@@ -11,6 +11,8 @@ from wattlease.replication.audit import Audit, Stamp
 REMEMBERED = timedelta(days=2)
 """Past a share's last window, or its release. No request is that late, and a fleet that has been
 cut off stops waiting for the share's seconds after one day."""
+OWN_WITHDRAWALS_FROM_FORMAT = 6
+"""From then on a withdrawal binds only the fleet, and the log of it, that had set the share."""
 
 
 class _TieEntry(Struct, frozen=True, tag=True):
@@ -57,6 +59,8 @@ class FleetTie(Struct):
     shares: dict[str, ShareRecord] = {}
     """By the fleet's id for the event."""
     era: CalendarEra = field(default_factory=CalendarEra)
+    withdrawn_from: str = ""
+    """The fleet that `shares` are of, while there is no `tie` to say so."""
 
     @property
     def names(self) -> tuple[str, str] | None:
@@ -70,11 +74,11 @@ class FleetTie(Struct):
     def apply(self, change: TieChange, record: Stamp, audit: Audit) -> None:
         match change:
             case ShareSet():
-                self._set(change, record.at)
+                self._set(change, record)
             case FleetTied(tie=tie) if self.takes(tie):
-                if self.tie and self.tie.fleet != tie.fleet:
+                if (self.tie.fleet if self.tie else self.withdrawn_from) not in ("", tie.fleet):
                     self.shares = {}
-                self.tie = tie
+                self.tie, self.withdrawn_from = tie, ""
                 audit(record, "fleet joined" if tie.tied else "fleet left", tie.fleet)
             case FleetBounded(bounds=bounds):
                 self.bounds = bounds
@@ -84,7 +88,7 @@ class FleetTie(Struct):
                     f"lowest_mw {bounds.lowest_mw}, longest_s {bounds.longest_s}",
                 )
             case ShareWithdrawn():
-                self._withdraw(change.id, record.actor)
+                self._withdraw(change.id, record)
                 audit(record, "share withdrawn", change.id or "every share")
 
     def takes(self, tie: TieSite) -> bool:
@@ -95,10 +99,18 @@ class FleetTie(Struct):
     def is_newer(self, name: str, version: ShareVersion) -> bool:
         return name not in self.shares or self.shares[name].version < version
 
-    def _set(self, change: ShareSet, at: datetime) -> None:
+    def share_for(self, name: str, version: ShareVersion, in_format: int) -> ShareRecord | None:
+        """A fleet that was made again has a later history. Its event was never withdrawn from."""
+        share = self.shares.get(name)
+        is_of_a_lost_log = share and share.withdrawn_by and share.version[0] < version[0]
+        return None if is_of_a_lost_log and in_format >= OWN_WITHDRAWALS_FROM_FORMAT else share
+
+    def _set(self, change: ShareSet, record: Stamp) -> None:
         if not self.is_newer(change.id, change.version):
             return
-        if change.id not in self.shares:
+        at = record.at
+        if self.share_for(change.id, change.version, record.format) is None:
+            self.shares.pop(change.id, None)
             self.shares = {name: it for name, it in self.shares.items() if at < it.kept_until}
         share = self.shares.setdefault(change.id, ShareRecord(change.version, at))
         share.version = change.version
@@ -106,9 +118,11 @@ class FleetTie(Struct):
         if share.withdrawn_by is None:
             share.wanted, share.holds = change.wanted, [*dict.fromkeys(share.holds + change.wanted)]
 
-    def _withdraw(self, name: str | None, actor: str) -> None:
+    def _withdraw(self, name: str | None, record: Stamp) -> None:
         for each, share in self.shares.items():
             if name in (None, each):
-                share.wanted, share.withdrawn_by = [], actor
-        if name is None:
+                share.wanted, share.withdrawn_by = [], record.actor
+        if name is None and self.tie:
+            if record.format >= OWN_WITHDRAWALS_FROM_FORMAT:
+                self.withdrawn_from = self.tie.fleet
             self.tie = None

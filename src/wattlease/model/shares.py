@@ -48,6 +48,8 @@ class ShareState(Struct, frozen=True):
     """Only in the answer to the request that asked for them."""
     withdrawn: bool = False
     """The site's operator has taken the site out of this event."""
+    history: int | None = None
+    """With `withdrawn`, from format 6: the fleet's log whose event that was."""
 
 
 class ShareSeconds(EventSeconds, frozen=True):

@@ -166,7 +166,7 @@ class ShareDesk:
         for hold in reversed(request.holds):
             if hold.id in self._state.events:
                 continue
-            if objection := self._objection(request.id, hold):
+            if objection := self._objection(request, hold):
                 refused[hold.id] = objection
             elif self._state.awaits_shares and hold.id in request.promised:
                 return self._take_back(hold, actor, decided, now)
@@ -180,9 +180,9 @@ class ShareDesk:
                     refused[hold.id] = self._outlooks.nothing(error.problem.message)
         return False
 
-    def _objection(self, name: str, hold: api.EventRequest) -> ShareQuote | None:
+    def _objection(self, request: api.SetShare, hold: api.EventRequest) -> ShareQuote | None:
         """What the site's operator has ruled out."""
-        share = self._state.fleet.shares.get(name)
+        share = self._state.fleet.share_for(request.id, request.version, self._state.format)
         if self._state.fleet.names is None or (share and share.withdrawn_by):
             return self._outlooks.nothing(WITHDRAWN)
         if (
