@@ -192,7 +192,7 @@ class SiteContact:
         return opens_s - most_s <= since_s + SLIP_S and closes_s - least_s >= until_s - SLIP_S
 
     def safe_w(self, event: str, hold: ShareHold) -> float:
-        """As in `ShareHold`, with any servers that the site has added since.
+        """As in `ShareHold`, after any change to the site since.
 
         Once a site has shed, no loss of controllers can raise its power.
         """
@@ -201,8 +201,8 @@ class SiteContact:
         confirmed = self.holds(event, hold) and self.shares[event].held[hold.id]
         if reached or confirmed or not hold.safe_w:
             return 0.0
-        has_grown = outlook and outlook.terms.safe_w > hold.safe_w * (1 + BASELINE_ERROR)
-        return self.terms.safe_w if has_grown else hold.safe_w
+        moved_w = abs(outlook.terms.safe_w - hold.safe_w) if outlook else 0.0
+        return self.terms.safe_w if moved_w > BASELINE_ERROR * hold.safe_w else hold.safe_w
 
     def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
         if self._quote:

@@ -120,8 +120,11 @@ class ShareKeeper:
             (event, contact.name),
             tuple(it.request for it in self.wanted(event, contact.name, now)),
         )
-        if key not in self._sent or self._sent[key].holds != holds:
-            promised = tuple(hold.id for hold in self.needed(event, contact.name, now))
+        promised = tuple(hold.id for hold in self.needed(event, contact.name, now))
+        if (sent := self._sent.get(key)) is None or (sent.holds, sent.promised) != (
+            holds,
+            promised,
+        ):
             self._sent[key] = api.SetShare(
                 self._sites.fleet, contact.name, event, self.next_version(), holds, promised
             )
