@@ -157,6 +157,9 @@ class FleetOffers:
         self, hall: str | None, now: LeaseTime, silent: Container[str] = ()
     ) -> views.Offer:
         offer = views.Offer(None, 0.0, [])
+        members = (self._sites.contacts[site] for site in self._sites.ledger.members)
+        bounds_s = (it.terms.longest_s for it in members if it.takes_shares(now))
+        offer.hold_s = min([offer.hold_s, *filter(None, bounds_s)])
         for deadline_s in views.OFFER_DEADLINES_S:
             request = api.EventRequest("", deadline_s, offer.hold_s, drop_mw=1.0, hall=hall)
             event, stakes = self.draft(request, "", now)

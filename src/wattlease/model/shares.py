@@ -87,6 +87,10 @@ class SiteTerms(Struct, frozen=True):
     """It sheds at once for a hold that is due within this time, and confirms before it answers."""
     work: float
     """Its rate of work with nothing held back: the sum of its jobs' servers' weights."""
+    longest_s: float | None = None
+    """Its operator allows no longer share. The floors are for shares of at most this length."""
+    pace_w_per_s: float | None = None
+    """With `ramp_mw_per_min`: a fall that is quicker than this is steep."""
 
 
 class SiteOutlook(Struct, frozen=True):

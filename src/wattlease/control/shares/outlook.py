@@ -15,6 +15,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.ramp_limit import fall_pace_w_per_s, has_minute_limit
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.programmes import OtherProgrammes, unpadded
@@ -135,20 +136,26 @@ class Outlooks:
 
     def _fresher_terms(self, firm: bool, now: LeaseTime) -> SiteTerms:
         view, turn = self._leader.view(), next(self._turns) if self._terms else TYPICAL_DEADLINE_S
-        hold_s = min(self._state.fleet.bounds.longest_s or TYPICAL_HOLD_S, TYPICAL_HOLD_S)
+        site, longest_s = view.inventory.site, self._state.fleet.bounds.longest_s
+        hold_s = min(longest_s or TYPICAL_HOLD_S, TYPICAL_HOLD_S)
         for deadline_s in views.OFFER_DEADLINES_S:
             if firm or deadline_s == turn:
                 window = api.EventRequest("", deadline_s, hold_s, limit_mw=1.0)
                 self._floors[deadline_s] = (self.quote if firm else self._floor)(window, now)
         if self._terms is None or turn is None:
             planner = Planner(view, view.now + TYPICAL_DEADLINE_S, [WHOLE_SITE])
-            safe_s = view.inventory.site.timing.self_cap_s(view.ratings)
+            safe_s = site.timing.self_cap_s(view.ratings)
             lead_s, work = self._leader.commitments.lead_s, float(view.units.value.sum())
             work += self._leader.power_recorder.throughput.waiting_work
             self._terms = SiteTerms(
                 [], planner.draw_by_price(PRICES), _safe_w(view), safe_s, lead_s, work
             )
-        return msgspec.structs.replace(self._terms, floors=sorted(self._floors.items()))
+        return msgspec.structs.replace(
+            self._terms,
+            floors=sorted(self._floors.items()),
+            longest_s=longest_s,
+            pace_w_per_s=fall_pace_w_per_s(site) if has_minute_limit(site) else None,
+        )
 
     def _sold(self) -> OtherProgrammes:
         """The drops that the site has sold to others than its fleet."""
