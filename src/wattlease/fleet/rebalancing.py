@@ -5,7 +5,7 @@ from functools import partial
 
 from wattlease.fleet.deals import Deal, Deals, agreed_split
 from wattlease.fleet.entries import SplitAgreed
-from wattlease.fleet.negotiation import Choice, Impasse, ShareTalks
+from wattlease.fleet.negotiation import CLOSE_ENOUGH, Choice, Impasse, ShareTalks
 from wattlease.fleet.offers import window_of
 from wattlease.fleet.shortfalls import short_until_s
 from wattlease.fleet.sites import Sites
@@ -35,6 +35,7 @@ FIRST_REST_S, LONGEST_REST_S = 2.0, 120.0
 """Each new split doubles the rest before the next, until something about the event changes."""
 LOOK_S = 0.5
 LOOKS_A_TICK = 2
+NEEDLESS = "it holds more than it needs"
 
 
 @dataclass
@@ -99,11 +100,13 @@ class Rebalancer:
                 name, Deal(partial(self._decide, event, found[1], talks.total_w(standing))), now
             )
 
-    def _talks(self, event: EventRecord, within_s: float, now: LeaseTime) -> ShareTalks:
+    def _talks(
+        self, event: EventRecord, within_s: float, now: LeaseTime, waits_for_holds: bool = True
+    ) -> ShareTalks:
         """For the rest of the window, from when the newest split applies or `within_s` from now."""
         name, calendar_s = event.request.id, self._clock.seconds(now)
         stakes, end_s = self._ledger.state.splits[name], event.end.timestamp()
-        times_s = [hold.due_s for stake in stakes.values() if (hold := stake.lasting)]
+        times_s = [hold.due_s for it in stakes.values() if waits_for_holds and (hold := it.lasting)]
         times_s += [at.timestamp() for at in (event.due, *(step.until for step in event.steps))]
         window = replace(window_of(event), due_s=min(max(calendar_s + within_s, *times_s), end_s))
         return self._deals.talks(name, stakes, window, event.owed_w, now)
@@ -131,7 +134,11 @@ class Rebalancer:
         opens_in_s = event.due.timestamp() - calendar_s
         holds = [hold for stake in talks.stakes.values() for hold in stake.holds]
         handing_over = any((hold.until_s or 0.0) > calendar_s for hold in holds)
-        if handing_over or 0 < opens_in_s < SHEDDING_S or window.end_s - window.due_s < WORTH_S:
+        if 0 < opens_in_s < SHEDDING_S:
+            return None
+        if handing_over:
+            return self._overtaking(event, able, now)
+        if window.end_s - window.due_s < WORTH_S:
             return None
         if any(
             hold and hold.end_s > window.end_s and site in able for site, hold in standing.items()
@@ -145,14 +152,29 @@ class Rebalancer:
         cost = market.cost([limit_w for limit_w, _ in levels])
         work = sum(self._sites.contacts[site].terms.work for site in able)
         saving, spare_w = cost - market.cost(limits_w), talks.target_w - covered_w(levels)
+        worth_w = SPARE_SHARE * abs(event.baseline_w - talks.target_w)
         if saving <= WORTH_WORK * work:
-            return None
+            # Sites' prices say nothing of jobs that are parked or queued, which may be waiting.
+            freed_w = min(spare_w, sum(limits_w) - talks.total_w(standing))
+            is_spare = freed_w > max(worth_w, 2 * CLOSE_ENOUGH * talks.target_w)
+            return (NEEDLESS, self._talks(event, RELAX_S, now)) if is_spare else None
         only_eases = all(new_w >= old_w for new_w, (old_w, _) in zip(limits_w, levels, strict=True))
-        if only_eases or spare_w > SPARE_SHARE * abs(event.baseline_w - talks.target_w):
-            return "it holds more than it needs", self._talks(event, RELAX_S, now)
+        if only_eases or spare_w > worth_w:
+            return NEEDLESS, self._talks(event, RELAX_S, now)
         is_back = any(standing.get(site, ...) is None for site in able)
         if saving > WORTH_SHARE * cost and (opens_in_s < PRICES_HOLD_S or is_back):
             return "another split loses less work", talks
+        return None
+
+    def _overtaking(
+        self, event: EventRecord, able: list[str], now: LeaseTime
+    ) -> tuple[str, ShareTalks] | None:
+        """An easing can drop the deeper step for which the newest split is waiting."""
+        talks = self._talks(event, MOVE_S, now, waits_for_holds=False)
+        holds = (stake.lasting for site, stake in talks.stakes.items() if site in able)
+        waits = any(hold and hold.due_s > talks.window.due_s for hold in holds)
+        if waits and talks.window.end_s - talks.window.due_s >= WORTH_S:
+            return "its holds wait for a step that it no longer has", talks
         return None
 
     def _decide(
