@@ -213,6 +213,12 @@ class SiteContact:
         in_time = [quote for deadline_s, quote in floors if deadline_s <= left_s + NEARLY_S]
         return in_time[-1] if in_time else floors[0][1]
 
+    def gentle_floor_w(self, left_s: float) -> float:
+        """The lowest limit that is no steep event there, if it is due so soon."""
+        if (outlook := self.outlook) is None or (pace := outlook.terms.pace_w_per_s) is None:
+            return 0.0
+        return max(outlook.facts.baseline_w, outlook.power_w) - pace * max(left_s - NEARLY_S, 0.0)
+
     def start_s(self, window: ShareWindow) -> float:
         """A site that dies just before it would shed must still be safe by the deadline."""
         return min(window.start_s, window.due_s - self.terms.safe_s - NEARLY_S)

@@ -26,7 +26,7 @@ from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
 from wattlease.fleet.state import ShareHold, Split
 from wattlease.model import api
 from wattlease.model.shares import LIMIT_SUFFIX, ShareQuote
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import NEVER, LeaseTime
 
 SILENT_S = 1.2
 """A site that says nothing for this long is left out. One that lives answers a poll sooner."""
@@ -71,6 +71,8 @@ class ShareTalks:
         self._sites, self._keeper, self._clock = sites, keeper, sites.clock
         self.waives_cover = False
         """Only for mending an event whose holds already fall short."""
+        self.may_be_steep = True
+        """Only the grid's target may make a site fall faster than its `ramp_mw_per_min` allows."""
         self._began_at = self._asked_again_at = now
         self._left_s = window.due_s - self._clock.seconds(now)
         self._tried: list[tuple[Choice, bool]] = []
@@ -136,7 +138,21 @@ class ShareTalks:
         return {site: self._firm_bid(site, now) for site in self.stakes if site in sites}
 
     def bids(self, now: LeaseTime, stretch: float = 0.0) -> list[Bid]:
-        return [self._bid(site, now, stretch) for site in self.stakes]
+        bids = [self._bid(site, now, stretch) for site in self.stakes]
+        return bids if self.may_be_steep else self._gentle(bids, now)
+
+    def _gentle(self, bids: list[Bid], now: LeaseTime) -> list[Bid]:
+        """With no limit that is steep for its site, unless the site is held that low already."""
+        due_s, gentle = self.window.due_s, []
+        for (site, stake), bid in zip(self.stakes.items(), bids, strict=True):
+            contact, floor_w = self._sites.contacts.get(site), 0.0
+            if contact:
+                floor_w = contact.gentle_floor_w(due_s - self._clock.seconds(now))
+                in_force = (it for it in stake.holds if it.due_s <= due_s < (it.until_s or NEVER))
+                held_w = (it.limit_w for it in in_force if contact.holds(self.event, it))
+                floor_w = min([floor_w, bid.top_w, *held_w])
+            gentle.append(bid._replace(floor_w=max(bid.floor_w, floor_w)))
+        return gentle
 
     def standing(self, now: LeaseTime) -> Choice:
         """The best that is held so far."""
@@ -316,6 +332,10 @@ class ShareTalks:
         )
         if (limits_w := _market(bids, has_cover).cheapest(self.target_w)) is None:
             return False
+        if (gentle := self._gentle(bids, now)) != bids and (
+            gentle_w := _market(gentle, has_cover).cheapest(self.target_w)
+        ):
+            bids, limits_w = gentle, gentle_w
         if (sparing := self._sparing_the_slow(bids, now)) != bids:
             cost = SiteMarket(bids).cost
             spared_w = _market(sparing, has_cover).cheapest(self.target_w)

@@ -80,7 +80,7 @@ class Rebalancer:
             sooner = replace(talks.window, due_s=max(calendar_s + MOVE_S, event.due.timestamp()))
             talks = self._deals.talks(name, talks.stakes, sooner, talks.target_w, now)
         standing = talks.standing(now)
-        is_short = talks.total_w(standing) > talks.target_w
+        talks.may_be_steep = is_short = talks.total_w(standing) > talks.target_w
         (self.short.add if is_short or short_s else self.short.discard)(name)
         able = [site for site, it in self._sites.contacts.items() if it.takes_shares(now)]
         needs_cover = any(hold.safe_w for hold in standing.values() if hold)
@@ -109,7 +109,9 @@ class Rebalancer:
         times_s = [hold.due_s for it in stakes.values() if waits_for_holds and (hold := it.lasting)]
         times_s += [at.timestamp() for at in (event.due, *(step.until for step in event.steps))]
         window = replace(window_of(event), due_s=min(max(calendar_s + within_s, *times_s), end_s))
-        return self._deals.talks(name, stakes, window, event.owed_w, now)
+        talks = self._deals.talks(name, stakes, window, event.owed_w, now)
+        talks.may_be_steep = False
+        return talks
 
     def _mending(
         self, talks: ShareTalks, standing: Choice, now: LeaseTime
