@@ -21,6 +21,8 @@ from wattlease.replication.clock import CalendarClock
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""
+READING_STANDS_S = 1.5
+"""A site is polled each second, so an older reading has missed a poll, and measures nothing."""
 CHECKED_SKEW_S = 2 * MOST_SKEW_S
 """A poll that was so slow that the calendars could be further apart than this checks nothing."""
 SKEW_SAMPLES = 8
@@ -50,6 +52,7 @@ class SiteContact:
         self.record, self.name, self._clock = record, record.credentials.name, clock
         self.outlook: SiteOutlook | None = None
         self.heard_at, self._since = LONG_AGO, now
+        self._read_at = LONG_AGO
         self.error: str | None = None
         """With which it turned the last poll away."""
         self.shut_out = False
@@ -123,6 +126,11 @@ class SiteContact:
     def in_reach(self, now: LeaseTime) -> bool:
         return now - self.heard_at < REACH_S
 
+    def estimated_w(self, likely_w: float, now: LeaseTime) -> float:
+        """The part of its likely power that no meter has just shown."""
+        is_fresh = now - self._read_at < READING_STANDS_S
+        return min(self.outlook.estimated_w, likely_w) if self.outlook and is_fresh else likely_w
+
     def is_awaited(self, now: LeaseTime) -> bool:
         """It has not yet had the time to answer this leader."""
         return self.outlook is None and not self.error and now - self._since < REACH_S
@@ -143,7 +151,7 @@ class SiteContact:
             return False
         if self.outlook and outlook.era != self.outlook.era:
             self._offsets_s.clear()
-        self.outlook, self.error, self.shut_out = outlook, None, False
+        self.outlook, self.error, self.shut_out, self._read_at = outlook, None, False, now
         self._note_calendar(outlook.calendar_s - now, outlook.calendar_s - sent_at)
         if outlook.shares is not None:
             newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}

@@ -52,6 +52,8 @@ class _SiteSeconds:
     """When it last said that none would follow. A hold that is made later starts them again."""
     sold_w: list[tuple[float, float]] = field(default_factory=list)
     """As in `ShareSeconds`."""
+    estimated_w: dict[int, float] = field(default_factory=dict)
+    """By the first second of each of `runs`."""
 
     def hear_sales(self, since_s: float, sold_w: list[tuple[float, float]]) -> None:
         """An answer is whole only from the second that was asked for."""
@@ -96,13 +98,13 @@ class FleetRecorder:
         self._sampled_at = LONG_AGO
 
     def sample(self, now: LeaseTime) -> views.Sample:
-        """A site that is out of reach counts as estimated."""
+        """A site whose last reading is stale counts as estimated."""
         power_w = estimated_w = work = done = 0.0
         for contact in self._sites.contacts.values():
             outlook = contact.outlook
             site_w = self.likely_w(contact, now)
             power_w += site_w
-            estimated_w += outlook.estimated_w if outlook and contact.in_reach(now) else site_w
+            estimated_w += contact.estimated_w(site_w, now)
             if outlook:
                 work, done = (
                     work + outlook.terms.work,
@@ -182,6 +184,8 @@ class FleetRecorder:
 
         def heard(page: ShareSeconds, _: LeaseTime) -> None:
             seconds.hear_sales(request.since_s, page.sold_w)
+            firsts_s = (run.first_s for run in page.runs)
+            seconds.estimated_w.update(zip(firsts_s, page.estimated_w, strict=False))
             seconds.hear(asked_s, page.without_bounds() if is_skewed else page)
             if page.start_load_w is not None:
                 loads.logged_w[site] = page.start_load_w
@@ -223,6 +227,8 @@ class FleetRecorder:
             for seconds in summing.sites.values():
                 old = sum(run.first_s + run.count < until_s - MARGIN_S for run in seconds.runs[:-1])
                 del seconds.runs[:old]
+                kept = {run.first_s for run in seconds.runs} & seconds.estimated_w.keys()
+                seconds.estimated_w = {first_s: seconds.estimated_w[first_s] for first_s in kept}
 
         summing.logging = self._append(watched, "", applied)
 
@@ -232,7 +238,8 @@ class FleetRecorder:
         at_s = np.arange(summing.next_s + SAMPLE_S / 2, until_s, dtype=np.float64)
         runs = [summing.sites[site].runs or self._guess(site, split[site], at_s) for site in split]
         peaks_w = [self._peak_w(site, stake) for site, stake in split.items()]
-        points = summed_points(runs, event.origin, summing.next_s, until_s, peaks_w)
+        estimates_w = [summing.sites[site].estimated_w for site in split]
+        points = summed_points(runs, event.origin, summing.next_s, until_s, peaks_w, estimates_w)
         offsets_s = [event.offset_s(sample.at) for sample in self.recent]
         shares = np.interp(
             [it.offset_s for it in points], offsets_s, [it.work_share for it in self.recent]

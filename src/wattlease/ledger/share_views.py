@@ -3,7 +3,10 @@
 from collections.abc import Iterator
 from datetime import datetime
 
+import numpy as np
+
 from wattlease.ledger.figures import start_load_w
+from wattlease.ledger.points import points_of
 from wattlease.ledger.programmes import sold_beside_shares
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
@@ -55,18 +58,30 @@ def traced_holds(state: State) -> Iterator[str]:
 def share_seconds(state: State, request: GetShareSeconds) -> ShareSeconds:
     share = state.fleet.shares.get(request.id)
     holds = sorted(accepted_holds(state, share), key=lambda it: it.start)
-    page = _joined_seconds(holds, state.fleet.era.mistimed, request.since_s)
+    page, estimated_w = _joined_seconds(holds, state.fleet.era.mistimed, request.since_s)
     loads_w = (start_load_w(it) for it in holds if it.start.timestamp() >= request.starts_from_s)
     load_w = next((each_w for each_w in loads_w if each_w is not None), None)
     traced = (it for it in state.events.values() if it.has_trace)
     sold = sold_beside_shares(it for it in traced if it.end.timestamp() > request.since_s)
     sold_w = [(at.timestamp(), each_w) for at, each_w in sold]
-    return ShareSeconds(page.runs, page.next_s, page.complete, load_w, sold_w)
+    return ShareSeconds(page.runs, page.next_s, page.complete, load_w, sold_w, estimated_w)
 
 
-def _joined_seconds(holds: list[EventRecord], mistimed: list[str], since_s: int) -> EventSeconds:
+def _estimated_w(hold: EventRecord, runs: list[SecondsRun]) -> list[float]:
+    """By run, from the hold's samples. Once those are dropped, nothing counts as measured."""
+    if not (runs and (points := points_of(hold))):
+        return [max(run.likely_w, 0.0) for run in runs]
+    middles_s = [run.first_s + run.count / 2 - hold.origin.timestamp() for run in runs]
+    each_w = np.interp(middles_s, [x.offset_s for x in points], [x.estimated_w for x in points])
+    return [max(float(estimated_w), 0.0) for estimated_w in each_w]
+
+
+def _joined_seconds(
+    holds: list[EventRecord], mistimed: list[str], since_s: int
+) -> tuple[EventSeconds, list[float]]:
     """Each hold has a trace of its own. They overlap, and each is logged at its own pace."""
     runs: list[SecondsRun] = []
+    estimated_w: list[float] = []
     next_s, complete = since_s, True
     for hold in holds:
         page = page_of_seconds(hold, next_s)
@@ -76,7 +91,8 @@ def _joined_seconds(holds: list[EventRecord], mistimed: list[str], since_s: int)
         if page.runs and (
             len(runs) >= RUNS_A_PAGE or not (complete or page.runs[0].first_s <= next_s)
         ):
-            return EventSeconds(runs, next_s, complete=False)
+            return EventSeconds(runs, next_s, complete=False), estimated_w
         runs += page.runs
+        estimated_w += _estimated_w(hold, page.runs)
         next_s, complete = page.next_s, complete and page.complete
-    return EventSeconds(runs, next_s, complete)
+    return EventSeconds(runs, next_s, complete), estimated_w

@@ -59,6 +59,8 @@ class ShareSeconds(EventSeconds, frozen=True):
     """The site's baseline as the share began, once it has logged that."""
     sold_w: list[tuple[float, Watts]] = []
     """From each Unix time on: the drop that the site has sold to its own other buyers."""
+    estimated_w: list[Watts] = []
+    """For each of `runs`: the part of its likely power that no meter showed."""
 
 
 class SiteFacts(Struct, frozen=True):

@@ -69,6 +69,7 @@ class Outlooks:
         baseline_w = leader.baselines.power_w(view, WHOLE_SITE)
         fallen_w = leader.baselines.fallen_w(view, WHOLE_SITE, at.timestamp())
         doubt = leader.baselines.doubt(view, WHOLE_SITE)
+        sampled_w = (second.estimated_w[WHOLE_SITE] for second in leader.history.recent(1))
         return SiteOutlook(
             place=place,
             calendar_s=at.timestamp(),
@@ -76,7 +77,7 @@ class Outlooks:
             facts=SiteFacts(baseline_w, fallen_w, most_w(view, WHOLE_SITE), state.history),
             terms=terms,
             power_w=max(float(view.estimate_w.sum()) + view.overhead_w, 0.0),
-            estimated_w=max(status.estimated_mw, 0.0) * 1e6,
+            estimated_w=max(status.estimated_mw * 1e6, *sampled_w, 0.0),
             work_share=leader.power_recorder.work_share,
             steady=status.steady,
             servers=status.servers,
