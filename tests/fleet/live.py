@@ -17,26 +17,38 @@ SERVERS = 10
 LOAD_MW, PEAK_MW = SERVERS * 6500 / 1e6, SERVERS * 7400 / 1e6
 
 
-def site(weight, servers, byte_scale=1e-12, **more):
+def site(weight, servers, mw_per_min=None, byte_scale=1e-12, idle=0, **more):
     return Scenario(
         name="site",
         seed=1,
         duration_s=1,
         server_types=(ServerGroup("gpu", servers, idle_w=1150, min_cap_w=4650, peak_w=7400),),
-        site=SiteLayout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=byte_scale),
+        site=SiteLayout(
+            halls=1,
+            controllers=3,
+            stores=3,
+            ramp_mw_per_s=0.1,
+            ramp_mw_per_min=mw_per_min,
+            byte_scale=byte_scale,
+        ),
         workloads=(JobProfile("work", "gpu", 6500, slowdown=0.5),),
-        jobs=(JobGroup("work", servers, weight=weight, **more),),
+        jobs=(JobGroup("work", servers - idle, weight=weight, **more),),
     )
 
 
 class LiveFleet:
     def __init__(
-        self, weights=(1, 1, 1), parts=PRODUCTION, replica=FleetReplica, sizes=None, **more
+        self,
+        weights=(1, 1, 1),
+        parts=PRODUCTION,
+        replica=FleetReplica,
+        sizes=None,
+        mw_per_min=None,
+        **more,
     ):
         sizes = sizes or [SERVERS] * len(weights)
-        sites = tuple(
-            ScenarioSite(site(*each, **more), 80) for each in zip(weights, sizes, strict=True)
-        )
+        terms = zip(weights, sizes, mw_per_min or [None] * len(weights), strict=True)
+        sites = tuple(ScenarioSite(site(*each, **more), 80) for each in terms)
         plan = FleetPlan(FleetScenario("test", 1, 1, sites))
         self.run = run = FleetRun(plan, parts, replica=replica)
         self.world, self.fleet, self.sites = run.world, run.fleet, run.sites

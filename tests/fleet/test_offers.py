@@ -69,3 +69,11 @@ def test_the_standing_offer_counts_no_older_quote():
     preview_mw(fleet, drop_mw=0.19)
     fleet.ask(BOUND, site=0)
     fleet.accepted(drop_mw=standing_mw(fleet))
+
+
+def test_an_offer_is_for_no_longer_than_its_sites_allow():
+    fleet = LiveFleet()
+    fleet.ask(api.BoundFleet(longest_s=1200), site=0)
+    hold_s = fleet.ask(api.GetOffer()).hold_s
+    assert hold_s == 1200
+    fleet.accepted(drop_mw=standing_mw(fleet), hold_s=hold_s)

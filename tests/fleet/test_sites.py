@@ -225,3 +225,22 @@ def test_a_late_copy_neither_brings_a_site_back_nor_removes_it_again(fleet):
 def test_a_late_message_does_not_untie_a_site(fleet):
     late = api.TieSite(fleet.fleet.site.name, "site-0", (0, 0, 0), 0, tied=False)
     assert fleet.ask(late, site=0, role="fleet").fleet == fleet.fleet.site.name
+
+
+def test_a_withdrawal_does_not_bind_a_later_log_of_the_fleet(fleet):
+    earlier = hold(fleet, "fleet:of-a-lost-log")
+    assert earlier.id in share(fleet, earlier, version=(1, 1, 1)).held
+    fleet.ask(api.WithdrawShare("x"), site=0)
+    assert share(fleet, hold(fleet), version=(1, 1, 2)).withdrawn
+    fleet.wait(2)
+    fleet.accepted("x", drop_mw=0.06)
+    assert all(fleet.limits_mw("x"))
+
+
+def test_nor_the_next_fleet_that_the_site_joins(fleet):
+    share(fleet, hold(fleet))
+    fleet.cut(0)
+    fleet.ask(api.WithdrawShare(), site=0)
+    fleet.ask(api.TieSite("next", "east", (1, 1, 1), 0, True), site=0, role="fleet")
+    request = api.SetShare("next", "east", "x", (1, 1, 2), (hold(fleet, "fleet:next"),))
+    assert "fleet:next" in fleet.ask(request, site=0, role="fleet").held

@@ -142,3 +142,22 @@ def test_parked_jobs_have_lost_their_work():
     status, sites = fleet.ask(api.GetStatus()), [fleet.ask(api.GetStatus(), n) for n in (0, 1)]
     assert status.jobs["parked"]
     assert status.work_share == pytest.approx(sum(it.work_share for it in sites) / 2, abs=0.02)
+
+
+def test_power_that_a_site_calls_estimated_is_not_called_measured():
+    fleet = LiveFleet((1, 1), sizes=(20, 5))
+    fleet.sites[0].network.cut.update([fleet.sites[0].servers[0].name])
+    fleet.wait(12)
+    fleet.accepted(limit_mw=0.14)
+    fleet.assert_kept()
+    hold = fleet.ask(api.ListEvents(), site=0).items[0].id
+    own, whole = fleet.ask(api.GetTrace(hold), site=0), fleet.ask(api.GetTrace("e"))
+    own_mw, whole_mw = (it.figures.estimated_share * it.figures.mean_mw for it in (own, whole))
+    assert own_mw > 0.004 and whole_mw == pytest.approx(own_mw, rel=0.05)
+
+
+def test_nor_is_a_reading_that_has_missed_a_poll():
+    fleet = LiveFleet((1, 1))
+    fleet.cut(0)
+    fleet.wait(1.7)
+    assert fleet.ask(api.GetStatus()).estimated_mw == pytest.approx(LOAD_MW, rel=0.05)
