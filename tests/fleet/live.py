@@ -91,6 +91,15 @@ class LiveFleet:
         assert answer.result == "accepted", answer.reason
         return answer
 
+    def deepest_mw(self, **terms):
+        """The largest drop that previews accept. An offer is less, since it allows for a loss."""
+        low_mw, high_mw = 0.0, self.ask(api.GetStatus()).baseline_mw
+        while high_mw - low_mw > 2e-4:
+            drop_mw = (low_mw + high_mw) / 2
+            fits = self.ask(api.PreviewEvent(self.request(drop_mw=drop_mw, **terms).event)).accepted
+            low_mw, high_mw = (drop_mw, high_mw) if fits else (low_mw, drop_mw)
+        return low_mw * 0.995
+
     def limits_mw(self, name="e"):
         return [share.limit_mw for share in self.ask(api.GetSplit(name))]
 

@@ -45,9 +45,10 @@ def test_a_refusal_sheds_nothing_and_states_an_amount_that_is_accepted(fleet, de
 
 def test_the_offer_and_a_preview_say_what_a_request_then_gets(fleet):
     [firm_mw] = [it.firm_mw for it in fleet.ask(api.GetOffer()).firm if it.deadline_s == 10]
+    all_three_mw = firm_mw + PEAK_MW - (LOAD_MW - fleet.ask(api.GetStatus()).sites[0].firm_mw)
     previews = [
-        fleet.ask(api.PreviewEvent(fleet.request(drop_mw=share * firm_mw).event))
-        for share in (0.3, 1, 1.1)
+        fleet.ask(api.PreviewEvent(fleet.request(drop_mw=drop_mw).event))
+        for drop_mw in (0.3 * firm_mw, 0.99 * all_three_mw, 1.1 * all_three_mw)
     ]
     assert [preview.accepted for preview in previews] == [True, True, False]
     assert 0 < previews[0].work_lost < previews[1].work_lost
@@ -79,8 +80,8 @@ def test_a_site_that_is_cut_off_keeps_its_share_and_only_the_verdict_waits(fleet
 
 
 def book_all(fleet, hold_s):
-    feasible_mw = fleet.event("no", hold_s=hold_s, notice_s=25, drop_mw=1).feasible_mw
-    return fleet.accepted(hold_s=hold_s, notice_s=25, drop_mw=feasible_mw)
+    drop_mw = fleet.deepest_mw(hold_s=hold_s, notice_s=25)
+    return fleet.accepted(hold_s=hold_s, notice_s=25, drop_mw=drop_mw)
 
 
 def test_the_others_cover_for_a_site_that_loses_every_controller_and_relay(fleet):

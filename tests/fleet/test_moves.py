@@ -5,9 +5,9 @@ import pytest
 from tests.fleet.live import LOAD_MW, LiveFleet
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
+from wattlease_lab.backends.simulated.run import record_of
 from wattlease_lab.checks.minute_ramp import largest_change
 from wattlease_lab.record import DrillRecord
-from wattlease_lab.backends.simulated.run import record_of
 
 MW_PER_MIN = 0.03
 

@@ -6,6 +6,7 @@ import pytest
 from tests.fleet.live import LiveFleet
 from tests.fleet.test_slow_sites import hold_back_answers
 from wattlease.model import api, views
+from wattlease.model.jobs import JobSpec
 
 BOUND = api.BoundFleet(lowest_mw=0.04)
 
@@ -77,3 +78,22 @@ def test_an_offer_is_for_no_longer_than_its_sites_allow():
     hold_s = fleet.ask(api.GetOffer()).hold_s
     assert hold_s == 1200
     fleet.accepted(drop_mw=standing_mw(fleet), hold_s=hold_s)
+
+
+@pytest.mark.parametrize("deadline_s", [1, 2, 10, 60])
+def test_an_offer_stands_though_its_largest_site_is_cut_off_before_it_is_taken(deadline_s):
+    fleet = LiveFleet(sizes=(6, 8, 6))
+    drop_mw = refusal_mw(fleet, deadline_s=deadline_s, drop_mw=0.129)
+    fleet.cut(1)
+    assert drop_mw > 0.01
+    fleet.accepted(deadline_s=deadline_s, drop_mw=drop_mw)
+
+
+def test_and_for_2_s_though_jobs_arrive_meanwhile():
+    fleet = LiveFleet(sizes=(6, 8, 6), idle=2)
+    drop_mw = refusal_mw(fleet, drop_mw=0.09)
+    for site in (0, 2):
+        fleet.send(api.SubmitJob("late", JobSpec("work", servers=2, pause="never")), site)
+    fleet.wait(1.95)
+    fleet.cut(1)
+    fleet.accepted(drop_mw=drop_mw)

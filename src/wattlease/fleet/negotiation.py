@@ -10,6 +10,7 @@ Accepting an event, amending it, giving cover back and moving shares are all thi
 
 A client that is refused gets an offer, and takes it with a new request. So an offer counts only
 what that request would find: the sites that it would be for, their fresh quotes, and logged holds.
+Any one site may be lost before then, so an offer leaves out the site that gives the most.
 """
 
 from collections.abc import Container
@@ -22,10 +23,11 @@ from wattlease.fleet.contact import ShareWindow, SiteContact
 from wattlease.fleet.quotes import FreshQuotes
 from wattlease.fleet.shares import ShareKeeper, as_sent
 from wattlease.fleet.sites import Sites
-from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
+from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w, worst_loss
 from wattlease.fleet.state import ShareHold, Split
 from wattlease.model import api
 from wattlease.model.shares import LIMIT_SUFFIX, ShareQuote
+from wattlease.model.spoken import watts
 from wattlease.model.timing import NEVER, LeaseTime
 
 SILENT_S = 1.2
@@ -52,7 +54,7 @@ Choice = dict[str, ShareHold | None]
 @dataclass(frozen=True)
 class Impasse:
     least_w: float | None
-    """The lowest target that could be met, if there is still time for any."""
+    """The lowest target that is on offer, if there is still time for any."""
     why: str
 
 
@@ -123,14 +125,25 @@ class ShareTalks:
     def impasse(self, now: LeaseTime, silent: Container[str] = ()) -> Impasse:
         """How far the sites could go, by what is known of them now."""
         bids = zip(self.stakes, self.bids(now), strict=True)
-        return self._impasse(
-            {site: self._fixed(site, None) if site in silent else bid for site, bid in bids}, now
-        )
+        heard = {site: self._fixed(site, None) if site in silent else bid for site, bid in bids}
+        return self._impasse(heard, now, silent)
 
-    def _impasse(self, bids: dict[str, Bid], now: LeaseTime) -> Impasse:
+    def _impasse(
+        self, bids: dict[str, Bid], now: LeaseTime, silent: Container[str] = ()
+    ) -> Impasse:
         if not bids:
             return Impasse(None, "every site has left the fleet")
-        return Impasse(least_w(bids.values()), self._limited_by(bids, now))
+        lowest_w, why = least_w(bids.values()), self._limited_by(bids, now)
+        if any(it.name in silent or self._is_silent(it, now) for it in self._contacts()):
+            return Impasse(lowest_w, why)  # That is the one loss which the budget allows.
+        kept = {site: _as_held(hold) for site in bids if (hold := self._logged(site, now))}
+        lost, offered_w = worst_loss(bids, kept, self.peak_w)
+        if offered_w > lowest_w:
+            why = (
+                f"{lost} may be cut off before an offer is taken, though the sites can now go down "
+                f"to {watts(lowest_w)}; {why}"
+            )
+        return Impasse(max(offered_w, lowest_w), why)
 
     def firm_bids(self, now: LeaseTime) -> dict[str, Bid]:
         """What a new request would find. The holds that were made here will be released by then."""
@@ -177,10 +190,12 @@ class ShareTalks:
 
     def _budget_is_spent(self, choice: Choice, now: LeaseTime) -> bool:
         return self.waives_cover or any(
-            choice[contact.name] is None
-            and (not contact.in_reach(now) or self._owes_answer(contact.name))
+            choice[contact.name] is None and self._is_silent(contact, now)
             for contact in self._contacts()
         )
+
+    def _is_silent(self, contact: SiteContact, now: LeaseTime) -> bool:
+        return not contact.in_reach(now) or self._owes_answer(contact.name)
 
     def _contacts(self) -> list[SiteContact]:
         """A site that was forced out of the fleet has none."""
@@ -285,9 +300,13 @@ class ShareTalks:
             return fixed
         return self._down_to(min(floor_w, fixed.floor_w), contact, now)
 
-    def _firm_bid(self, site: str, now: LeaseTime) -> Bid:
+    def _logged(self, site: str, now: LeaseTime) -> ShareHold | None:
+        """The hold that the site keeps if these talks fail."""
         made_here = {hold.id for hold in self._asked.get(site, ())}
-        logged = next((it for it in self._held(site, now) if it.id not in made_here), None)
+        return next((it for it in self._held(site, now) if it.id not in made_here), None)
+
+    def _firm_bid(self, site: str, now: LeaseTime) -> Bid:
+        logged = self._logged(site, now)
         fixed, quote = self._fixed(site, logged), self._fresh.of(site, now)
         if quote is None or (contact := self._bidder(site, now)) is None:
             return fixed

@@ -1,4 +1,4 @@
-"""The quotes on which a fleet's offer rests. A site stands by each for only 2 s."""
+"""The quotes on which a fleet's offer rests. A site stands by each for only a few seconds."""
 
 from collections.abc import Iterable
 from functools import partial

@@ -6,7 +6,7 @@ the split must also leave *cover*: room for the largest such shortfall of any on
 of a large site needs less cover, so several amounts of cover are tried.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -41,6 +41,23 @@ def covered_w(limits: Iterable[tuple[float, float]]) -> float:
 def least_w(bids: Iterable[Bid]) -> float:
     """The lowest target that can be met. Raising one limit saves at most as much cover."""
     return covered_w((bid.floor_w, bid.safe_w) for bid in bids)
+
+
+def worst_loss(
+    bids: Mapping[str, Bid], kept: Mapping[str, Bid], peak_w: Callable[[str], float]
+) -> tuple[str, float]:
+    """The site whose silence costs the most, and the lowest target that could then be met.
+
+    It counts at the hold that it has `kept`. With none, it counts at its peak, and no cover is due.
+    """
+    floors_w = sum(bid.floor_w for bid in bids.values())
+    cover_w = max(0.0, *(bid.safe_w - bid.floor_w for bid in (*bids.values(), *kept.values())))
+    lost_w = {
+        site: (kept[site].floor_w + cover_w if site in kept else peak_w(site)) - bid.floor_w
+        for site, bid in bids.items()
+    }
+    worst = max(lost_w, key=lost_w.__getitem__)
+    return worst, floors_w + lost_w[worst]
 
 
 class SiteMarket:

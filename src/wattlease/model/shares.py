@@ -24,6 +24,10 @@ MAX_LIVE_HOLDS = 1000
 MOST_SKEW_S = 0.5
 """Sites' readings are added second by second, so their calendars must agree to within this."""
 
+QUOTE_LIFE_S = 5.0
+"""A site stands by a quote for this long. The quote may be 1.5 s old when a fleet makes an offer,
+which stands for 2 s. The fleet may then wait 1.2 s for a lost site, before it asks the others."""
+
 LogPlace = tuple[int, int]
 """A site's history, and an index in its log. Answers that arrive late are put in order by it."""
 Watts = Annotated[float, Meta(ge=0, le=1e12)]

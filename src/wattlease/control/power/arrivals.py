@@ -15,7 +15,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.memory import GRANTED_S
 from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LONG_AGO, LeaseTime
 
 OFFER_LIFE_S = 2.0
 """No start that an offer did not count is logged within this of it."""
@@ -44,6 +44,9 @@ class Arrivals:
     ) -> None:
         self._offered_at = now
         self._announced_at: dict[int, LeaseTime] = {}
+        self._quoted_until = LONG_AGO
+        self._waits_until: dict[int, LeaseTime] = {}
+        """By announced job: when the last quote to a fleet that did not count it lapses."""
         self.announced: list[Arrival] = []
         """Starts that wait only for earlier offers to be taken or left."""
         self._allocations = allocations
@@ -58,6 +61,10 @@ class Arrivals:
     def offered(self, now: LeaseTime) -> None:
         self._offered_at = now
 
+    def quoted(self, until: LeaseTime) -> None:
+        """A quote to a fleet stands for longer than an offer."""
+        self._quoted_until = until
+
     def has_offered(self, now: LeaseTime) -> bool:
         """Whether some offer still stands."""
         return now < self._offered_at + OFFER_LIFE_S
@@ -66,6 +73,8 @@ class Arrivals:
         """Of these jobs, those that can start without undoing an offer that has just been made."""
         since = self._announced_at = {job: self._announced_at.get(job, now) for job in starts}
         ready = {job for job in starts if min(since[job], self._offered_at) + OFFER_LIFE_S <= now}
+        self._waits_until = {job: self._waits_until.get(job, self._quoted_until) for job in starts}
+        ready = {job for job in ready if self._waits_until[job] <= now}
         announced = [arrival for job, arrival in starts.items() if job not in ready]
         self.version += [x.servers for x in announced] != [x.servers for x in self.announced]
         self.announced = announced

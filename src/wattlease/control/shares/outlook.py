@@ -10,7 +10,6 @@ import msgspec
 from wattlease.control.arrays import NEVER
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
-from wattlease.control.events.quotes import QUOTED_S
 from wattlease.control.leader import Leader
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission, least_offer
@@ -26,6 +25,7 @@ from wattlease.model.shares import (
     HOLD_PREFIX,
     LIMIT_SUFFIX,
     PADDING_S,
+    QUOTE_LIFE_S,
     LogPlace,
     ShareQuote,
     SiteFacts,
@@ -91,7 +91,7 @@ class Outlooks:
         )
 
     def quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
-        """It stands for as long as an offer does."""
+        self._leader.arrivals.quoted(now + QUOTE_LIFE_S)
         self._leader.events.hold_offer(WHOLE_SITE, self._leader.view(), now)
         return self._floor(window, now)
 
@@ -121,7 +121,7 @@ class Outlooks:
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
         # A hold goes on top of what the site's buyers are owed. An urgent one comes a little later.
         since, until = unpadded(event)
-        until += timedelta(seconds=QUOTED_S * (event.start <= at))
+        until += timedelta(seconds=QUOTE_LIFE_S * (event.start <= at))
         sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._sold().most_w(since, until)
         drop_w = max(drop_w - sold_w, 0.0)
         limited_by += f"; other programmes are owed {watts(sold_w)}" * bool(sold_w)

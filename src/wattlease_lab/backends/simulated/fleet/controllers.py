@@ -73,7 +73,6 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
         if site not in self._cluster.sites:  # Nothing listens at the addresses that it was given.
             return
         fleet, message = self._cluster, (self._reach_site, self.life, number, site, request)
-        fleet.links[site].asked(request)
         if (
             isinstance(request, SetShare)
             and (held_s := fleet.shares_held_until - self.world.now) > 0
@@ -97,7 +96,7 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
 
             def arrive() -> None:
                 if not (isinstance(outcome, Problem) and outcome.code == "unavailable"):
-                    link.answered(request, report)
+                    link.answered(report)
                 self.core.site_answered(number, outcome, self.clock.read())
 
             self._cluster.carry(site, self.name, self.call, life, arrive)

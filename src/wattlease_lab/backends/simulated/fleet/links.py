@@ -1,6 +1,5 @@
 """What truly passed over each site's link, for the checks to hold the fleet's answers to."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 from typing import NamedTuple
@@ -31,18 +30,10 @@ class LinkWatch:
         self._cluster, self._world = cluster, cluster.world
         self._heard: list[tuple[float, BaselineReport]] = []
         self._zero_s = self._stepped_at = -inf
-        self._waits: defaultdict[type, list[Span]] = defaultdict(list)
 
-    def asked(self, request: api.Request) -> None:
-        waits = self._waits[type(request)]
-        if not waits or waits[-1][1] < inf:
-            waits.append((self._world.now, inf))
-
-    def answered(self, request: api.Request, report: BaselineReport | None) -> None:
-        waits, now = self._waits[type(request)], self._world.now
-        waits[-1] = waits[-1][0], min(waits[-1][1], now)
+    def answered(self, report: BaselineReport | None) -> None:
         if report:
-            self._heard.append((now, report))
+            self._heard.append((self._world.now, report))
 
     def heard(self) -> Iterator[tuple[float, BaselineReport]]:
         """Each report that reached a controller of the fleet, and when."""
@@ -50,12 +41,6 @@ class LinkWatch:
         for at, report in self._heard:
             spans = [(since - zero, until - zero) for since, until in report.spans]
             yield at - zero, report._replace(made_s=report.made_s - zero, spans=spans)
-
-    def waits(self) -> Iterator[Span]:
-        """From each request until the next answer to any of its kind."""
-        zero = self._world.now - self._world.t_s
-        for kind in (api.GetOutlook, api.QuoteShare, api.SetShare):
-            yield from ((since - zero, until - zero) for since, until in self._waits[kind])
 
     def report_in(self, request: api.Request, outcome: api.Outcome) -> BaselineReport | None:
         """Call it as the site answers."""

@@ -2,25 +2,20 @@
 
 from collections.abc import Iterator
 
-from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
-from wattlease_lab.backends.simulated.fleet.links import LinkWatch
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
 from wattlease_lab.backends.simulated.fleet.upsets import NOTICED_S
 from wattlease_lab.backends.simulated.offers import BASELINE_SLACK
 from wattlease_lab.checks.findings import offer_id
 from wattlease_lab.checks.outages import Span
 from wattlease_lab.checks.windows import exchanges
-from wattlease_lab.record import DrillRecord, FaultLine
-
-SILENT_S = 0.9
-"""A fleet waits at least this long for a site: nearly half of the shortest deadline drawn."""
+from wattlease_lab.record import DrillRecord
 
 
-def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator[str]:
+def overtaken(plan: FleetPlan, record: DrillRecord) -> Iterator[str]:
     """The ids of events whose offer lost a site, or some of its baseline, before it was answered.
 
-    A lost site must be counted at its peak, so that refusal is the right one. But the offer may
-    shrink by no more than the span from that site's idle power to its peak.
+    An offer allows for a site that falls silent, but not for one that answers and takes no share.
+    It may then shrink by no more than the span from that site's idle power to its peak.
     """
     events = {each.sent.id: each for each in exchanges(record.history)}
     for name, first in events.items():
@@ -28,9 +23,8 @@ def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator
             talks = first.sent.t_s, taken.answer.t_s
             lost_w = sum(
                 kind.count * (kind.peak_w - kind.idle_w)
-                for site, link in enumerate(fleet.links.values())
+                for site in range(len(plan.scenario.sites))
                 if _overlaps(talks, _upsets(plan, site))
-                or (_overlaps(talks, _link_faults(plan, record, site)) and _was_silent(link, talks))
                 for kind in plan.scenario.sites[site].template.server_types
             )
             shrunk_mw = (first.answer.feasible_mw or 0.0) - (taken.answer.feasible_mw or 0.0)
@@ -44,20 +38,6 @@ def overtaken(plan: FleetPlan, record: DrillRecord, fleet: SimFleet) -> Iterator
 
 def _overlaps(talks: Span, spans: Iterator[Span]) -> bool:
     return any(from_s <= talks[1] and talks[0] <= until_s for from_s, until_s in spans)
-
-
-def _was_silent(link: LinkWatch, talks: Span) -> bool:
-    return _overlaps(talks, ((a, b) for a, b in link.waits() if min(b, talks[1]) - a >= SILENT_S))
-
-
-def _link_faults(plan: FleetPlan, record: DrillRecord, site: int) -> Iterator[Span]:
-    """When a site that was in reach may go out of it. A bad link can do that at any moment."""
-    for fault in record.lines(FaultLine):
-        if (fault.phase, fault.site) == ("begin", site) and fault.target in ("link", "controller"):
-            yield fault.t_s, fault.t_s
-    for mishap in plan.mishaps:
-        if mishap.site == site and mishap.kind in ("weather", "stall", "one_way"):
-            yield mishap.at_s, mishap.at_s + mishap.for_s * (mishap.kind == "weather")
 
 
 def _upsets(plan: FleetPlan, site: int) -> Iterator[Span]:

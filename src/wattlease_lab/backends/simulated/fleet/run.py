@@ -241,7 +241,7 @@ class FleetRun:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
         if not self._careful:
             return ""
-        voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
+        voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record))
         if finding.rule == "offer" and finding.message.startswith(voided):
             return "another commitment or a fault came between"
         upsets, commitments = self._upsets, self._grid.commitments
