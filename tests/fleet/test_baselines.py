@@ -3,7 +3,7 @@
 import pytest
 
 from tests.control.metering.test_baseline_range import assert_inside
-from tests.fleet.live import LOAD_MW, LiveFleet
+from tests.fleet.live import LOAD_MW, PEAK_MW, LiveFleet
 from tests.fleet.test_offers import preview_mw, standing_mw
 from tests.fleet.test_sites import restored_while_cut_off
 from wattlease.model import api
@@ -79,3 +79,16 @@ def test_a_restored_site_does_not_take_its_share_for_its_baseline():
     fleet.wait(60)
     later = fleet.accepted("third", drop_mw=0.01)
     assert later.baseline_mw == pytest.approx(3 * LOAD_MW, rel=0.01)
+
+
+def test_an_offer_stands_though_a_lost_site_comes_back_unsure_of_its_baseline():
+    fleet = LiveFleet()
+    restored_while_cut_off(fleet)
+    drop_mw = preview_mw(fleet, drop_mw=0.19)
+    fleet.heal()
+    fleet.wait(1.5)
+    assert standing_mw(fleet) == 0
+    answer = fleet.accepted("second", drop_mw=drop_mw, hold_s=30)
+    fleet.wait(25)
+    own_mw, *others_mw = fleet.limits_mw("second")
+    assert own_mw is None and PEAK_MW + sum(others_mw) <= answer.target_mw

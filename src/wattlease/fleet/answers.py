@@ -89,8 +89,10 @@ class FleetAnswers:
             raise ProblemError("unavailable", f"{MAX_UNDECIDED} events are being decided")
         else:
             event, stakes = self._offers.draft(request, actor, now, sent)
-            talks = None
-            if why := self._offers.refusal(event, stakes, now):
+            talks, why = None, self._offers.refusal(event, stakes, now)
+            if why and (spared := self._offers.without_the_newly_unsure(event, stakes, now)):
+                stakes, why = spared, None
+            if why:
                 event.target_w, event.feasible_w, event.reason = None, 0.0, why
             else:
                 talks = self._deals.talks(request.id, stakes, window_of(event), event.owed_w, now)
@@ -149,6 +151,8 @@ class FleetAnswers:
             if (outcome := talks.answer(now)) is None:
                 return None
             if isinstance(outcome, Impasse):
+                if not logged and (why := self._offers.refusal(event, talks.stakes, now)):
+                    outcome = Impasse(None, why)
                 left_s = talks.window.due_s - self._clock.seconds(now)
                 _refuse(event, outcome, left_s, self._offers.fallen_since_w(event, talks.stakes))
             else:

@@ -9,6 +9,7 @@ from wattlease.ledger.figures import BASELINE_ERROR
 from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.shares import (
     MOST_SKEW_S,
+    QUOTE_LIFE_S,
     LogPlace,
     ShareQuote,
     ShareState,
@@ -52,7 +53,7 @@ class SiteContact:
         self.record, self.name, self._clock = record, record.credentials.name, clock
         self.outlook: SiteOutlook | None = None
         self.heard_at, self._since = LONG_AGO, now
-        self._read_at = LONG_AGO
+        self._read_at = self._unsure_since = LONG_AGO
         self.error: str | None = None
         """With which it turned the last poll away."""
         self.shut_out = False
@@ -135,6 +136,11 @@ class SiteContact:
         """It has not yet had the time to answer this leader."""
         return self.outlook is None and not self.error and now - self._since < REACH_S
 
+    def is_newly_unsure(self, now: LeaseTime) -> bool:
+        """Its baseline is in doubt, and an offer from before that was known may still stand."""
+        is_unsure = self.outlook is not None and not self.outlook.sure
+        return is_unsure and now - self._unsure_since < QUOTE_LIFE_S
+
     def takes_shares(self, now: LeaseTime) -> bool:
         return self.in_reach(now) and self.tied and self.fault is None
 
@@ -151,6 +157,8 @@ class SiteContact:
             return False
         if self.outlook and outlook.era != self.outlook.era:
             self._offsets_s.clear()
+        if self.outlook is None or self.outlook.sure or now - self._read_at >= REACH_S:
+            self._unsure_since = now
         self.outlook, self.error, self.shut_out, self._read_at = outlook, None, False, now
         self._note_calendar(outlook.calendar_s - now, outlook.calendar_s - sent_at)
         if outlook.shares is not None:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Container, Iterable
 from datetime import datetime
 from functools import partial
 
+from msgspec.structs import replace
+
 from wattlease.fleet.contact import ShareWindow, SiteContact
 from wattlease.fleet.deals import Deals
 from wattlease.fleet.negotiation import SILENT_S, Impasse, ShareTalks
@@ -90,6 +92,19 @@ class FleetOffers:
             return None
         unsure = (it for it in stakes if self._doubt([it], now).refusal(stakes[it].baseline_w))
         return f"at {', '.join(unsure)}, {why}"
+
+    def without_the_newly_unsure(
+        self, event: EventRecord, stakes: Split, now: LeaseTime
+    ) -> Split | None:
+        """The same sites, with each of those left at its peak, if that lifts the `refusal`.
+
+        So an offer stands though a lost site comes back with a gap in its baseline.
+        """
+        unsure = {site for site in stakes if self._sites.contacts[site].is_newly_unsure(now)}
+        if self._doubt((it for it in stakes if it not in unsure), now).refusal(event.baseline_w):
+            return None
+        # It takes a share only with as much load as was assumed, and this much it cannot have.
+        return stakes | {it: replace(stakes[it], unseen_w=2 * stakes[it].peak_w) for it in unsure}
 
     def _doubt(self, sites: Iterable[str], now: LeaseTime) -> BaselineDoubt:
         return together(self._sites.contacts[site].baseline_doubt(now) for site in sites)
