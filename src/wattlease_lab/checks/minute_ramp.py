@@ -1,6 +1,7 @@
 """How far the site's 10 s mean moves within a minute, up or down."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from math import ceil, floor
 from typing import NamedTuple
 
@@ -31,15 +32,25 @@ class MinuteChange(NamedTuple):
     from_s: float
     to_s: float
 
+    def finding(self, mw_per_min: float) -> Finding:
+        return Finding(
+            "minute ramp",
+            f"the change in power from {self.from_s:g} to {self.to_s:g} s counts as "
+            f"{self.counted_mw:.4g} MW, and the limit is {mw_per_min:g} MW a minute",
+        )
+
 
 def largest_change(
-    record: DrillRecord, mw_per_min: float, amended: Amended | None = None
+    record: DrillRecord,
+    mw_per_min: float,
+    amended: Amended | None = None,
+    unrecorded: Iterable[AskedFall] = (),
 ) -> MinuteChange:
     """Between the 10 s means that end at two whole seconds, at most a minute apart."""
     t_s = record.meter.t_s
     ends_s = np.arange(floor(max(t_s[0], -MEAN_S)) + MEAN_S, floor(t_s[-1]) + 1)
     means_mw = means_before(t_s, record.meter.power_w() / 1e6, ends_s, MEAN_S)
-    steep = list(_steep(_asked_falls(record, amended or {}), mw_per_min))
+    steep = list(_steep(chain(_asked_falls(record, amended or {}), unrecorded), mw_per_min))
     largest = MinuteChange(0.0, 0.0, 0.0)
     for apart_s in range(1, min(MINUTE_S + 1, len(ends_s))):
         from_s, to_s = ends_s[:-apart_s], ends_s[apart_s:]
@@ -84,11 +95,7 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
         return
     change = largest_change(record, ramp.mw_per_min, ramp.amended)
     if change.counted_mw > ramp.mw_per_min:
-        yield Finding(
-            "minute ramp",
-            f"the change in power from {change.from_s:g} to {change.to_s:g} s counts as "
-            f"{change.counted_mw:.4g} MW, and the limit is {ramp.mw_per_min:g} MW a minute",
-        )
+        yield change.finding(ramp.mw_per_min)
     for lost_s, back_s in controllers_lost(record, ramp.controllers):
         yield from _check_fall(record.meter, ramp, lost_s, back_s)
 

@@ -26,9 +26,9 @@ def draw_minute_ramps(seed: int) -> SimPlan:
     plan = draw.draw_plan(seed, LEFT_OUT)
     scenario = plan.scenario
     if rng.random() < 0.6:  # With smaller jobs the limit can be tighter.
-        scenario = replace(scenario, jobs=tuple(map(_as_single_servers, scenario.jobs)))
+        scenario = replace(scenario, jobs=tuple(map(as_single_servers, scenario.jobs)))
     cancels = sum(order.kind == "cancel" for order in plan.orders)
-    mw_per_min = _least_mw_per_min(scenario, cancels) * rng.choice((1, 1, 1.5, 3))
+    mw_per_min = least_mw_per_min(scenario, cancels) * rng.choice((1, 1, 1.5, 3))
     slow = _slow_event(rng, scenario, mw_per_min)
     # A server that loses its power falls at once, whatever any controller does.
     faults = [fault for fault in scenario.faults if fault.kind != "crash"]
@@ -43,14 +43,14 @@ def draw_minute_ramps(seed: int) -> SimPlan:
     return draw.finish(replace(plan, scenario=scenario, kinds=kinds))
 
 
-def _as_single_servers(job: JobGroup) -> JobGroup:
+def as_single_servers(job: JobGroup) -> JobGroup:
     if job.spread:
         return job
     count, each_gb = job.count * job.nodes, job.checkpoint_gb / job.nodes
     return replace(job, count=count, nodes=1, checkpoint_gb=each_gb)
 
 
-def _least_mw_per_min(scenario: Scenario, cancels: int) -> float:
+def least_mw_per_min(scenario: Scenario, cancels: int) -> float:
     """Three times the largest job, or all the jobs that end, with room for swings on top."""
     idle_w = {kind.name: kind.idle_w for kind in scenario.server_types}
     largest_w = ending_w = swings_w = 0.0

@@ -43,6 +43,8 @@ class SimFleet(SimReplicas["FleetProcess"]):
         self.on_share_sent: Callable[[], None] = lambda: None
         self.shares_held_until = self.events_lost_until = 0.0
         """Until then shares stay on their way while polls get through, and events never arrive."""
+        self.own_moves: dict[str, bool] = {}
+        """By hold: whether it was first sent with no request undecided, and no target unmet."""
         members = [raft.Member(each.name, each.address) for each in self.site.controllers]
         disk = raft.genesis(members, first_snapshot(world.calendar()))
         self.controllers = [FleetProcess(self, each.name, disk.copy()) for each in members]
@@ -73,6 +75,10 @@ class FleetProcess(ReplicaProcess[FleetReplica]):
         if site not in self._cluster.sites:  # Nothing listens at the addresses that it was given.
             return
         fleet, message = self._cluster, (self._reach_site, self.life, number, site, request)
+        if isinstance(request, SetShare) and (leader := self.core.leader):
+            needed = leader.answers.is_deciding(request.id) or request.id in leader.rebalancer.short
+            for hold in request.holds:
+                fleet.own_moves.setdefault(hold.id, not needed)
         if (
             isinstance(request, SetShare)
             and (held_s := fleet.shares_held_until - self.world.now) > 0

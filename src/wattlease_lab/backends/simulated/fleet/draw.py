@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from wattlease_lab.backends.simulated.draw import budget, timed
+from wattlease_lab.backends.simulated.fleet import hardships
 from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, MishapKind
 from wattlease_lab.backends.simulated.plan import EventOptions
 from wattlease_lab.backends.simulated.sites import draw_site
@@ -31,6 +32,7 @@ def draw_fleet(seed: int) -> FleetPlan:
     sites = tuple(_site(seed, rng) for _ in range(rng.randint(2, 4)))
     fleet = FleetScenario(f"fleet-{seed}", seed, _SPAN_S, sites)
     events = tuple(_event(rng, fleet, f"e{n}", None) for n in range(rng.choice((1, 1, 2, 3))))
+    events = hardships.maybe_parking(seed, fleet, events[0]), *events[1:]
     options = {
         event.id: EventOptions(amendments=draw_amendments(rng, event))
         for event in events
@@ -42,6 +44,8 @@ def draw_fleet(seed: int) -> FleetPlan:
     plan = _with(plan, *_upsets(rng, plan))
     if plan.standard == "wild" and rng.random() < 0.3:
         plan = _with(plan, FleetMishap("strand", rng.choice(events).at_s - 0.01, 8.0))
+    fleet = hardships.maybe_silent_servers(seed, plan.scenario)
+    plan = replace(plan, scenario=hardships.maybe_minute_ramp(seed, fleet))
     # A whole number comes back from a file as a float, which would change a stored plan's run.
     return msgspec.json.decode(msgspec.json.encode(_finish(plan)), type=FleetPlan)
 

@@ -14,7 +14,7 @@ from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
-from wattlease_lab.backends.simulated.fleet import baselines
+from wattlease_lab.backends.simulated.fleet import baselines, minute_ramps
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
 from wattlease_lab.backends.simulated.fleet.offers import overtaken
@@ -209,7 +209,9 @@ class FleetRun:
         """Its record gains the fleet's requests, since any of those may have held it down."""
         asked = (x for x in self.record.lines(EventSent) if x.site is None)
         record = DrillRecord(record.meter, [*asked, *record.history])
-        for each in check_beliefs(SimPlan(cluster.genesis.scenario, "budget"), record, cluster, []):
+        beliefs = check_beliefs(SimPlan(cluster.genesis.scenario, "budget"), record, cluster, [])
+        own_moves = {hold for hold, is_own in self.fleet.own_moves.items() if is_own}
+        for each in (*beliefs, *minute_ramps.check(cluster, record, own_moves)):
             yield replace(each, message=f"{cluster.site.name}: {each.message}")
 
     def _is_misjudged(self, finding: Finding) -> bool:
