@@ -4,7 +4,9 @@
 
 **Cause.** A poll's result was kept as a difference of two calendars. The fleet's follows the median of its controllers, and late messages pull that back for a moment. The stale difference then stood until the next poll.
 
-**Fix.** Polls are timed by the lease clock, and the fleet's calendar is taken off only when the difference is used.
+**Fix.** The leader adds up the moves of its own calendar, and shifts older results by them.
+
+**What failed.** Timing polls by the lease clock alone. That clock drifts, so eight polls together ruled out the truth, and plan 519850780 had a hold 2 ms late. A site that was cut off for long would have seemed skewed.
 
 **Test.** The last in `tests/fleet/test_calendars.py`. The stored plan had come to pass by chance, so it shows nothing by itself.
 

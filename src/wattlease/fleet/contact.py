@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass
 
+from wattlease.fleet.calendar_moves import CalendarMoves
 from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
 from wattlease.ledger.figures import BASELINE_ERROR
@@ -18,7 +19,6 @@ from wattlease.model.shares import (
     SiteTerms,
 )
 from wattlease.model.timing import LONG_AGO, LeaseTime
-from wattlease.replication.clock import CalendarClock
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""
@@ -49,8 +49,8 @@ class ShareWindow:
 
 
 class SiteContact:
-    def __init__(self, record: SiteRecord, clock: CalendarClock, now: LeaseTime) -> None:
-        self.record, self.name, self._clock = record, record.credentials.name, clock
+    def __init__(self, record: SiteRecord, moves: CalendarMoves, now: LeaseTime) -> None:
+        self.record, self.name, self._moves = record, record.credentials.name, moves
         self.outlook: SiteOutlook | None = None
         self.heard_at, self._since = LONG_AGO, now
         self._read_at = self._unsure_since = LONG_AGO
@@ -66,7 +66,7 @@ class SiteContact:
         self._listed_at: LogPlace | None = None
         self._newest: LogPlace = 0, 0
         self._offsets_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
-        """Bounds on its calendar less this leader's lease clock. The fleet's calendar may move."""
+        """Bounds on `ahead_s`, as if the fleet's calendar had never moved."""
         self._quote: tuple[LeaseTime, float, ShareQuote] | None = None
 
     @property
@@ -101,8 +101,8 @@ class SiteContact:
     @property
     def ahead_s(self) -> tuple[float, float]:
         """The least and the most by which its calendar is ahead of the fleet's."""
-        (least_s, most_s), own_s = self._offset_s, self._clock.seconds(0)
-        return least_s - own_s, most_s - own_s
+        (least_s, most_s), moved_s = self._offset_s, self._moves.look()
+        return least_s - moved_s, most_s - moved_s
 
     @property
     def _offset_s(self) -> tuple[float, float]:
@@ -149,7 +149,9 @@ class SiteContact:
         facts = self.facts
         return bool(facts and facts.baseline_w - facts.fallen_w < load_w * (1 - BASELINE_ERROR))
 
-    def hear_outlook(self, outlook: SiteOutlook, sent_at: LeaseTime, now: LeaseTime) -> bool:
+    def hear_outlook(
+        self, outlook: SiteOutlook, sent_s: float, received_s: float, now: LeaseTime
+    ) -> bool:
         """False if a newer one has overtaken it."""
         if not self._is_current(outlook.place) or (
             self.outlook and outlook.place < self.outlook.place
@@ -160,7 +162,8 @@ class SiteContact:
         if self.outlook is None or self.outlook.sure or now - self._read_at >= REACH_S:
             self._unsure_since = now
         self.outlook, self.error, self.shut_out, self._read_at = outlook, None, False, now
-        self._note_calendar(outlook.calendar_s - now, outlook.calendar_s - sent_at)
+        read_s = outlook.calendar_s + self._moves.look()
+        self._note_calendar(read_s - received_s, read_s - sent_s)
         if outlook.shares is not None:
             newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}
             self.shares, self._listed_at = outlook.shares | newer, outlook.place

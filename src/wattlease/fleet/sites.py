@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
+from wattlease.fleet.calendar_moves import CalendarMoves
 from wattlease.fleet.contact import SiteContact
 from wattlease.fleet.ledger import FleetLedger
 from wattlease.model import api
@@ -47,6 +48,7 @@ class Sites:
     ) -> None:
         self.fleet, self.ledger, self.clock, self.since = fleet, ledger, clock, now
         self._host, self._numbers = host, numbers
+        self._moves = CalendarMoves(clock)
         self.contacts: dict[str, SiteContact] = {}
         self._questions: dict[int, _SiteQuestion] = {}
         self._poll_at: dict[str, LeaseTime] = {}
@@ -58,12 +60,13 @@ class Sites:
         known = {name: it for name, it in self.contacts.items() if name != joined}
         records = self.ledger.state.sites
         self.contacts = {
-            name: known.get(name) or SiteContact(it, self.clock, now)
+            name: known.get(name) or SiteContact(it, self._moves, now)
             for name, it in records.items()
         }
         self._poll_at = {name: self._poll_at[name] if name in known else now for name in records}
 
     def tick(self, now: LeaseTime) -> None:
+        self._moves.look()
         for place, (name, contact) in enumerate(self.contacts.items(), 1):
             if now >= self._poll_at[name]:
                 # After the first, polls are spread over the second, so that answers do not bunch.
@@ -132,7 +135,7 @@ class Sites:
         outlook: SiteOutlook,
         now: LeaseTime,
     ) -> None:
-        if contact.hear_outlook(outlook, sent_at, now):
+        if contact.hear_outlook(outlook, self.clock.seconds(sent_at), self.clock.seconds(now), now):
             self._polled[contact.name] = contact
         if then:
             then()
