@@ -114,8 +114,8 @@ def test_a_bug_in_the_sites_is_caught_though_the_event_is_kept(planted, rule):
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(("for_s", "rules"), [(0.001, {"offer"}), (5, set())])
-def test_a_refused_offer_is_excused_only_by_a_cut_that_kept_the_fleet_waiting(for_s, rules):
+@pytest.mark.parametrize("for_s", [0.001, 5])
+def test_a_refused_offer_is_excused_by_no_cut(for_s):
     def greedy(request):
         takes = isinstance(request, api.SubmitEvent) and request.event.id != "e"
         return api.SubmitEvent(replace(request.event, drop_mw=99)) if takes else request
@@ -124,7 +124,7 @@ def test_a_refused_offer_is_excused_only_by_a_cut_that_kept_the_fleet_waiting(fo
     run = three_sites(cut, event=replace(EVENT, drop_mw=99, take_offer=True), standard="budget")
     ask = run.clients.ask
     run.clients.ask = lambda request, *rest, **named: ask(greedy(request), *rest, **named)
-    assert {each.rule for each in run.play().violations} == rules
+    assert {each.rule for each in run.play().violations} == {"offer"}
 
 
 class BlamesItsBaseline(FleetReplica):
@@ -132,7 +132,7 @@ class BlamesItsBaseline(FleetReplica):
 
     def _handle(self, request, caller, reply, now):
         if isinstance(request, api.SubmitEvent) and request.event.id != "e":
-            request = api.SubmitEvent(replace(request.event, baseline_mw=2.7 * busy_mw(SITE)))
+            request = api.SubmitEvent(replace(request.event, baseline_mw=1.8 * busy_mw(SITE)))
         super()._handle(request, caller, reply, now)
 
 
