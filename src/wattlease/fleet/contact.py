@@ -3,12 +3,14 @@
 from collections import deque
 from dataclasses import dataclass
 
+from wattlease.fleet.calendar_moves import CalendarMoves
 from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
 from wattlease.ledger.figures import BASELINE_ERROR
 from wattlease.model.baselines import BaselineDoubt
 from wattlease.model.shares import (
     MOST_SKEW_S,
+    QUOTE_LIFE_S,
     LogPlace,
     ShareQuote,
     ShareState,
@@ -20,6 +22,8 @@ from wattlease.model.timing import LONG_AGO, LeaseTime
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""
+READING_STANDS_S = 1.5
+"""A site is polled each second, so an older reading has missed a poll, and measures nothing."""
 CHECKED_SKEW_S = 2 * MOST_SKEW_S
 """A poll that was so slow that the calendars could be further apart than this checks nothing."""
 SKEW_SAMPLES = 8
@@ -45,10 +49,11 @@ class ShareWindow:
 
 
 class SiteContact:
-    def __init__(self, record: SiteRecord, now: LeaseTime) -> None:
-        self.record, self.name = record, record.credentials.name
+    def __init__(self, record: SiteRecord, moves: CalendarMoves, now: LeaseTime) -> None:
+        self.record, self.name, self._moves = record, record.credentials.name, moves
         self.outlook: SiteOutlook | None = None
         self.heard_at, self._since = LONG_AGO, now
+        self._read_at = self._unsure_since = LONG_AGO
         self.error: str | None = None
         """With which it turned the last poll away."""
         self.shut_out = False
@@ -60,7 +65,8 @@ class SiteContact:
         """Of the site's last list of shares, for as long as `shares` is exactly that list."""
         self._listed_at: LogPlace | None = None
         self._newest: LogPlace = 0, 0
-        self._ahead_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
+        self._offsets_s: deque[tuple[float, float]] = deque(maxlen=SKEW_SAMPLES)
+        """Bounds on `ahead_s`, as if the fleet's calendar had never moved."""
         self._quote: tuple[LeaseTime, float, ShareQuote] | None = None
 
     @property
@@ -95,7 +101,12 @@ class SiteContact:
     @property
     def ahead_s(self) -> tuple[float, float]:
         """The least and the most by which its calendar is ahead of the fleet's."""
-        return max(low for low, _ in self._ahead_s), min(high for _, high in self._ahead_s)
+        (least_s, most_s), moved_s = self._offset_s, self._moves.look()
+        return least_s - moved_s, most_s - moved_s
+
+    @property
+    def _offset_s(self) -> tuple[float, float]:
+        return max(low for low, _ in self._offsets_s), min(high for _, high in self._offsets_s)
 
     @property
     def fault(self) -> str | None:
@@ -104,7 +115,7 @@ class SiteContact:
 
     @property
     def is_skewed(self) -> bool:
-        return bool(self._ahead_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
+        return bool(self._offsets_s) and max(self.ahead_s[0], -self.ahead_s[1]) > MOST_SKEW_S
 
     @property
     def checked_era(self) -> str:
@@ -116,9 +127,19 @@ class SiteContact:
     def in_reach(self, now: LeaseTime) -> bool:
         return now - self.heard_at < REACH_S
 
+    def estimated_w(self, likely_w: float, now: LeaseTime) -> float:
+        """The part of its likely power that no meter has just shown."""
+        is_fresh = now - self._read_at < READING_STANDS_S
+        return min(self.outlook.estimated_w, likely_w) if self.outlook and is_fresh else likely_w
+
     def is_awaited(self, now: LeaseTime) -> bool:
         """It has not yet had the time to answer this leader."""
         return self.outlook is None and not self.error and now - self._since < REACH_S
+
+    def is_newly_unsure(self, now: LeaseTime) -> bool:
+        """Its baseline is in doubt, and an offer from before that was known may still stand."""
+        is_unsure = self.outlook is not None and not self.outlook.sure
+        return is_unsure and now - self._unsure_since < QUOTE_LIFE_S
 
     def takes_shares(self, now: LeaseTime) -> bool:
         return self.in_reach(now) and self.tied and self.fault is None
@@ -128,16 +149,21 @@ class SiteContact:
         facts = self.facts
         return bool(facts and facts.baseline_w - facts.fallen_w < load_w * (1 - BASELINE_ERROR))
 
-    def hear_outlook(self, outlook: SiteOutlook, sent_s: float, received_s: float) -> bool:
+    def hear_outlook(
+        self, outlook: SiteOutlook, sent_s: float, received_s: float, now: LeaseTime
+    ) -> bool:
         """False if a newer one has overtaken it."""
         if not self._is_current(outlook.place) or (
             self.outlook and outlook.place < self.outlook.place
         ):
             return False
         if self.outlook and outlook.era != self.outlook.era:
-            self._ahead_s.clear()
-        self.outlook, self.error, self.shut_out = outlook, None, False
-        self._note_calendar(outlook.calendar_s - received_s, outlook.calendar_s - sent_s)
+            self._offsets_s.clear()
+        if self.outlook is None or self.outlook.sure or now - self._read_at >= REACH_S:
+            self._unsure_since = now
+        self.outlook, self.error, self.shut_out, self._read_at = outlook, None, False, now
+        read_s = outlook.calendar_s + self._moves.look()
+        self._note_calendar(read_s - received_s, read_s - sent_s)
         if outlook.shares is not None:
             newer = {name: it for name, it in self.shares.items() if it.place > outlook.place}
             self.shares, self._listed_at = outlook.shares | newer, outlook.place
@@ -179,13 +205,13 @@ class SiteContact:
 
         A site keeps a hold by its own calendar, which may have moved since the hold was made.
         """
-        if self.shut_out or not self._ahead_s:
+        if self.shut_out or not self._offsets_s:
             return not self.shut_out
         (least_s, most_s), (opens_s, closes_s) = self.ahead_s, hold.window_at_site_s
         return opens_s - most_s <= since_s + SLIP_S and closes_s - least_s >= until_s - SLIP_S
 
     def safe_w(self, event: str, hold: ShareHold) -> float:
-        """As in `ShareHold`, with any servers that the site has added since.
+        """As in `ShareHold`, after any change to the site since.
 
         Once a site has shed, no loss of controllers can raise its power.
         """
@@ -194,8 +220,8 @@ class SiteContact:
         confirmed = self.holds(event, hold) and self.shares[event].held[hold.id]
         if reached or confirmed or not hold.safe_w:
             return 0.0
-        has_grown = outlook and outlook.terms.safe_w > hold.safe_w * (1 + BASELINE_ERROR)
-        return self.terms.safe_w if has_grown else hold.safe_w
+        moved_w = abs(outlook.terms.safe_w - hold.safe_w) if outlook else 0.0
+        return self.terms.safe_w if moved_w > BASELINE_ERROR * hold.safe_w else hold.safe_w
 
     def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
         if self._quote:
@@ -205,6 +231,12 @@ class SiteContact:
         floors = self.terms.floors
         in_time = [quote for deadline_s, quote in floors if deadline_s <= left_s + NEARLY_S]
         return in_time[-1] if in_time else floors[0][1]
+
+    def gentle_floor_w(self, left_s: float) -> float:
+        """The lowest limit that is no steep event there, if it is due so soon."""
+        if (outlook := self.outlook) is None or (pace := outlook.terms.pace_w_per_s) is None:
+            return 0.0
+        return max(outlook.facts.baseline_w, outlook.power_w) - pace * max(left_s - NEARLY_S, 0.0)
 
     def start_s(self, window: ShareWindow) -> float:
         """A site that dies just before it would shed must still be safe by the deadline."""
@@ -227,6 +259,6 @@ class SiteContact:
         return place[0] == self._newest[0]
 
     def _note_calendar(self, least_s: float, most_s: float) -> None:
-        if self._ahead_s and (least_s > self.ahead_s[1] or most_s < self.ahead_s[0]):
-            self._ahead_s.clear()  # One of the two calendars has stepped.
-        self._ahead_s.append((least_s, most_s))
+        if self._offsets_s and (least_s > self._offset_s[1] or most_s < self._offset_s[0]):
+            self._offsets_s.clear()  # Its calendar has stepped.
+        self._offsets_s.append((least_s, most_s))
