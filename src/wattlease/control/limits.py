@@ -66,7 +66,9 @@ class Limit:
     amended_s: float | None = None
     """If an amendment gave it its target or its deadline: how long before that deadline."""
     shed_w: float = 0.0
-    """The part of its drop that was already owed at the time of that amendment."""
+    """The part of its drop that the terms before it owe: an amendment's, or a standing limit's."""
+    stacked_w: float = 0.0
+    """The part of its drop that is owed to other programmes."""
     mandatory: bool = False
     known_s: float = NEVER
     """For how long before its deadline the site has known that it must be this low by then."""

@@ -54,6 +54,21 @@ def test_so_do_amended_terms_that_are_no_deeper():
     assert_caught_up(live, answer, 90)
 
 
+def test_a_deeper_target_does_not_hurry_a_catch_up():
+    live, _ = catching_up(changeable=True)
+    live.ask(api.AmendEvent("e", 1, drop_mw=0.052, within_s=30))
+    live.wait(75)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_nor_does_one_that_is_steep_by_what_it_adds():
+    live, _ = catching_up()
+    assert not live.ask(api.AmendEvent("e", 1, drop_mw=0.055, within_s=10)).accepted
+    assert live.ask(api.AmendEvent("e", 1, drop_mw=0.055, within_s=120)).accepted
+    live.wait(125)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
 @pytest.mark.parametrize("leader_returns", [False, True])
 def test_so_do_relays_that_lose_the_leader_before_the_deadline(leader_returns):
     live, answer = catching_up(silent_s=120, back_for_s=3, changeable=True)

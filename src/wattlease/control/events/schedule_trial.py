@@ -82,8 +82,8 @@ class ScheduleTrial:
             fits, firm = False, FirmOffer(0.0, fault)
         else:
             agenda, wary = agendas.current(snapshot), agendas.for_offer(snapshot)
-            fits = Admission(agenda, limit, self._revised(agenda)).accepts()
-            firm = least_offer(Admission(x, limit, self._revised(x)).offer() for x in wary)
+            fits = self._admission(agenda, limit).accepts()
+            firm = least_offer(self._admission(x, limit).offer() for x in wary)
         floor_w = limit.baseline_w - firm.drop_w
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))
@@ -96,6 +96,9 @@ class ScheduleTrial:
             feasible_limit_mw=floor_w / 1e6 if firm.drop_w else None,
             reason=None if fits else firm.limited_by,
         )
+
+    def _admission(self, agenda: Agenda, limit: Limit) -> Admission:
+        return Admission(agenda, limit, self._revised(agenda), self._commitments.moving.limits)
 
     def still_stands(self, snapshot: SiteSnapshot) -> bool:
         """Whether it passes the gate as a whole. The site has moved on during its judging."""

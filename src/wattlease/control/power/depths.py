@@ -2,16 +2,15 @@
 
 from functools import cached_property
 
-import numpy as np
-
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Mask, excess
+from wattlease.control.arrays import Mask, excess
 from wattlease.control.bounds import cover
 from wattlease.control.bounds.allowances import chance_cover_w, swings_within_w
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.save_dips import SaveDips
 from wattlease.control.power.smoothable import smoothable_w
+from wattlease.control.power.spills import NO_SPILL, Spill
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -55,7 +54,7 @@ class Depths:
         self._lapse_s = inventory.site.timing.lease_s + inventory.ratings.cap_settle_s
         self._loads_w: dict[int, float] = {}
         self._lates_w: dict[int, float] = {}
-        self._spills_w: dict[int, tuple[Floats, Floats] | None] = {}
+        self._spills: dict[int, Spill] = {}
 
     def load_w(self, scope: int) -> float:
         """What a scope draws with every job let in, back and running freely."""
@@ -79,27 +78,19 @@ class Depths:
 
     def taken_w(self, scope: int, level_w: float) -> float:
         """The most that the site's meter loses, if this scope is held at this level."""
-        inside_w = max(self.load_w(scope) - level_w, 0.0)
-        spill_w = self._spill_w(scope)
-        return inside_w + (float(np.interp(inside_w, *spill_w)) if spill_w else 0.0)
+        return self.spill(scope).at_meter_w(max(self.load_w(scope) - level_w, 0.0))
 
     def spills(self, scope: int) -> bool:
         """Whether to slow this scope's jobs can slow servers outside it too."""
-        return self._spill_w(scope) is not None
+        return self.spill(scope) is not NO_SPILL
 
-    def _spill_w(self, scope: int) -> tuple[Floats, Floats] | None:
-        """A curve from what a scope sheds to the most that its units then lose outside it."""
-        if scope not in self._spills_w:
-            units, self._spills_w[scope] = self._snapshot.units, None
+    def spill(self, scope: int) -> Spill:
+        if scope not in self._spills:
+            units, self._spills[scope] = self._snapshot.units, NO_SPILL
             if scope != WHOLE_SITE and units.cross(scope):
                 busy_w = excess(self.floor_cache.unheld_w - self._inventory.idle_w)
-                inside_w = units.sum_within(busy_w, scope)
-                rows = np.flatnonzero(inside_w > 0)
-                inside_w, outside_w = inside_w[rows], (units.sum(busy_w) - inside_w)[rows]
-                worst_first = np.argsort(-outside_w / inside_w, kind="stable")
-                shed_w, lost_w = (np.cumsum(x[worst_first]) for x in (inside_w, outside_w))
-                self._spills_w[scope] = np.append(0.0, shed_w), np.append(0.0, lost_w)
-        return self._spills_w[scope]
+                self._spills[scope] = Spill.of(units, busy_w, scope)
+        return self._spills[scope]
 
     def _late_caps_w(self, scope: int) -> float:
         """Slow caps are taken to have failed, so jobs are paused for them. Then they land too."""

@@ -6,7 +6,7 @@ late as the usual pace allows. If that is already past, it begins now and is as 
 Glides in different halls or racks take turns, as `shared_pace` explains.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple
@@ -27,6 +27,7 @@ from wattlease.control.power.catch_ups import (
     unhurried,
 )
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.depths import Depths
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.footprints import GLIDE_REACH_S
 from wattlease.control.power.shared_pace import OwedFall, is_steep, lapsing_elsewhere_w, take_turns
@@ -54,8 +55,8 @@ class _Height(NamedTuple):
 
 
 class Glides:
-    def __init__(self, commitments: Commitments) -> None:
-        self._commitments = commitments
+    def __init__(self, commitments: Commitments, depths: Callable[[SiteSnapshot], Depths]) -> None:
+        self._commitments, self._depths = commitments, depths
         self._stepped_at, self._version = LONG_AGO, -1
         self._heights: dict[LimitId, _Height] = {}
         self._unders_w: dict[LimitId, tuple[LeaseTime, float]] = {}
@@ -106,7 +107,9 @@ class Glides:
                 continue  # If it catches up in time, its line begins afresh where the scope is.
             its = heights[limit.identity]
             aim_w = max(its.end_w + room_w, _least_w(limit, view, its.level_w - pace_w * step_s))
-            if aim_w > its.present_w + GLIDE_REACH_S * pace_w:
+            at_meter_w = self._depths(view).spill(limit.scope).at_meter_w
+            above_w = at_meter_w(aim_w - its.end_w) - at_meter_w(its.present_w - its.end_w)
+            if above_w > GLIDE_REACH_S * pace_w:
                 continue
             level_w = min(aim_w, max(its.present_w, its.level_w))
             self._heights[limit.identity] = its._replace(level_w=level_w)
@@ -128,8 +131,9 @@ class Glides:
             if limit.due <= now or limit.target_w >= lowest_w.get(limit.scope, float("inf")):
                 continue
             lowest_w[limit.scope] = limit.target_w
-            left_s = limit.due - commitments.lead_s - now
-            if limit.target_w + slowest_w * max(left_s, 0) < most_w(view, limit.scope):
+            left_s = max(limit.due - commitments.lead_s - now, 0.0)
+            spill = self._depths(view).spill(limit.scope)
+            if spill.at_meter_w(most_w(view, limit.scope) - limit.target_w) > slowest_w * left_s:
                 ahead.append(limit)
         return ahead
 
@@ -153,25 +157,29 @@ class Glides:
         # If faults have kept the scope up, the rest of its fall gets the rest of the time.
         if last is None or present_w > last.present_w + its.band_w + usual_w:
             return _Height(present_w, present_w, self._end_w(limit, view))
-        return _Height(last.level_w, present_w, self._end_w(limit, view))
+        # A steep fall may have taken it far under the line, and what is left must not be hurried.
+        level_w = min(last.level_w, present_w + ramp_limit.largest_dip_w(view.inventory.site))
+        return _Height(level_w, present_w, self._end_w(limit, view))
 
     def _rooms_w(
         self, view: SiteSnapshot, heights: dict[LimitId, _Height], pace_w: float, step_s: float
     ) -> Iterator[tuple[Limit, float]]:
         """Each limit ahead, and how far above its end its scope may be after this step."""
         gentle, groups, lapsing_w = list[OwedFall](), list[list[OwedFall]](), {}
+        spill = self._depths(view).spill
         for limit in self.ahead:
             its = heights[limit.identity]
             left_s = max(limit.due - self._commitments.lead_s - view.now, 0.0)
             lapsing_w[limit.identity] = beside_w = lapsing_elsewhere_w(limit, left_s, view)
-            fall = OwedFall(limit, max(its.level_w - its.end_w, 0.0) + beside_w, left_s)
+            fall_w = spill(limit.scope).at_meter_w(max(its.level_w - its.end_w, 0.0))
+            fall = OwedFall(limit, fall_w + beside_w, left_s)
             if is_steep(limit, view):
                 groups.append([fall])
             else:
                 gentle.append(fall)
         for falls in (*groups, gentle):
             for (limit, *_), room_w in zip(falls, take_turns(falls, pace_w, step_s), strict=True):
-                yield limit, max(room_w - lapsing_w[limit.identity], 0.0)
+                yield limit, spill(limit.scope).inside_w(max(room_w - lapsing_w[limit.identity], 0))
 
 
 def _least_w(limit: Limit, view: SiteSnapshot, paced_w: float) -> float:

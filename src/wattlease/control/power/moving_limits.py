@@ -99,6 +99,7 @@ class MovingLimits:
         steps = [*begun[-1:], *to_come]
         lowest_w = steps[-1].limit_w if steps else NEVER
         steps += [x.step for name, x in self.unlogged if name == band.id and x.limit_w < lowest_w]
+        held_w = begun[-1].limit_w if begun else NEVER
         for step in steps:
             if step.limit_w < NEVER and step.aim_s < record.end_s:
                 due = step.aim_s - offset_s
@@ -114,6 +115,7 @@ class MovingLimits:
                     PART,
                     ordered_w=self._pursued_w(record, step.limit_w),
                     moving=True,
+                    shed_w=max(record.load_w - max(held_w, band.floor_w), 0.0),
                 )
 
     def _ordered_w(self, record: StandingRecord) -> float | None:
