@@ -3,6 +3,7 @@
 The units stand in a queue. A unit's grace is the time that all those up to it take to fall from
 their present draws to their safe caps. Those that are worth least go first, so a short outage costs
 little. Those under a coming limit go before all others, so that their scope keeps to its glide.
+No lease ends while relays would be pausing jobs for such a limit.
 """
 
 from collections.abc import Callable
@@ -12,9 +13,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess, select
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, enough, excess, select
 from wattlease.control.decisions import Decisions
 from wattlease.control.limits import Limit
+from wattlease.control.power import leaderless
 from wattlease.control.power.ceiling_keeper import SPARE_GRACE_S, CeilingKeeper
 from wattlease.control.power.shared_pace import lapsing_w
 from wattlease.control.ramp.book import RampBook
@@ -117,6 +119,10 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: f
         unknown = kept & (view.envelope.standing.heard == LONG_AGO)
         each_s = np.where(unknown, lapsing_w(view) / pace_w, each_s)
         fixed_s, each_s[lapsing] = each_s[lapsing], 0.0
+        # Relays go by the time of day, and a grace begins where the usual lease ends.
+        flights = leaderless.flights(ahead, view).values()
+        stairs = leaderless.busy_times_s(flights, view.now + site.timing.lease_s)
+        fixed, fixed_s = np.append(fixed, stairs[0]), np.append(fixed_s, stairs[1])
         turn_s, ends_s = units.sum(each_s), np.empty(units.count)
         ends_s[order] = _around(excess(np.cumsum(turn_s[order]) - fresh_w / pace_w), fixed, fixed_s)
         ends_s *= min(site.needed_grace_s / max(ends_s.max(initial=0), 1e-9), 1.0)
@@ -166,11 +172,21 @@ def _queue(view: SiteSnapshot, ahead: list[Limit]) -> Ints:
     """Units of one weight are shuffled, so that no rack's leases all end together."""
     units = view.units
     spared = [~units.within(scope) for scope in dict.fromkeys(x.scope for x in ahead)]
-    return np.lexsort((spread_evenly(units.heads), units.weight, *reversed(spared)))
+    order = np.lexsort((spread_evenly(units.heads), units.weight, *reversed(spared)))
+    if len(spared) < 2:
+        return order
+    # No scope goes further than its target needs, while another is still short of its own.
+    rank, falls_w = np.full(units.count, len(ahead)), lapse_falls_w(view) * view.controlled
+    for place, limit in enumerate(ahead):
+        each_w = units.sum_within(falls_w, limit.scope)
+        needed_w = leaderless.gap_w(limit, view) + ramp_limit.usual_move_w(view.inventory.site)
+        rows = order[(rank[order] > place) & (each_w[order] > 0)]
+        rank[rows[: enough(each_w[rows], needed_w - each_w[rank < place].sum())]] = place
+    return order[np.argsort(rank[order], kind="stable")]
 
 
 def _around(ends_s: Floats, fixed: Floats, fixed_s: Floats) -> Floats:
-    """These ends of turns, put off by the turns of silent servers, which nothing can move.
+    """These ends of turns, put off by stairs and by silent servers' turns, which nothing can move.
 
     Each of those ends at its time in `fixed`, and is as long as `fixed_s` says.
     """
