@@ -48,6 +48,11 @@ def test_no_job_is_paused_for_slow_caps_that_are_on_their_way():
     assert beyond_the_drop_mw(live, 12) <= LIMIT_MW
 
 
+@pytest.mark.parametrize("deadline_s", [10, 7, 5])
+def test_an_event_on_very_slow_caps_passes_the_minutes_limit_by_no_more_than_its_drop(deadline_s):
+    assert beyond_the_drop_mw(once_timed(site_with_slow_caps(4.0)), deadline_s) <= LIMIT_MW
+
+
 def test_nothing_is_shed_so_that_a_launch_can_go_before_an_events_caps_are_proved():
     run = Run(plan := stored_plans()[53100124])
     run.play()

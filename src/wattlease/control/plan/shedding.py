@@ -14,6 +14,7 @@ from wattlease.control.bounds.proposed import Proposed
 from wattlease.control.limits import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan, Planner
+from wattlease.control.plan.slow_caps import is_too_soon_for_slow_caps
 from wattlease.control.remembered import remembered
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.traits import LARGE_UNIT
@@ -98,6 +99,8 @@ class Shed:
         """Whether caps should go first, and pauses only make up what they leave."""
         view, left_s = self._snapshot, levels.at - self._snapshot.now
         if left_s < quick_s(view.inventory.site.timing, view.ratings):
+            return False
+        if is_too_soon_for_slow_caps(levels.limit, view):
             return False
         return left_s >= UNTIMED_CAP_S or not self._would_shed_twice(levels.limit.scope)
 

@@ -7,11 +7,14 @@ under a minute's limit it is a fall beyond the drop.
 
 from dataclasses import replace
 
+import numpy as np
+
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Mask
+from wattlease.control.arrays import Floats, Mask, select
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import STUCK
+from wattlease.model.slices import PERIOD_S
 
 UNDER_WAY = 0.25
 """A cap is taken to work once its reading has come this share of the way down to it."""
@@ -20,17 +23,39 @@ UNDER_WAY = 0.25
 def with_slow_caps_working(view: SiteSnapshot, limits: list[Limit]) -> SiteSnapshot:
     """The view to plan from, while other orders could still land in time after a failover."""
     site = view.inventory.site
-    slow = view.ratings.cap_settle_s > site.ratings.cap_settle_s
-    if not (slow and limits and ramp_limit.has_minute_limit(site)):
+    if not (limits and _are_awaited(view)):
         return view
     awaited = _under_way(view)
-    latest = view.now + quick_s(site.timing, view.ratings) + site.timing.failover_s
-    for scope in {limit.scope for limit in limits if limit.due <= latest}:
-        awaited &= ~view.inventory.within(scope)
+    latest = view.now + _fallback_s(view) + site.timing.failover_s
+    for limit in limits:
+        awaited &= ~view.inventory.within(limit.scope) | (latest < limit.due)
     if not awaited.any():
         return view
     draws = view.draws.with_capless(view.draws.capless & ~awaited)
     return replace(view, draws=draws, envelope=replace(view.envelope, draws=draws))
+
+
+def is_too_soon_for_slow_caps(limit: Limit, view: SiteSnapshot) -> bool:
+    """Whether it never had the time to wait for them, so that pauses should go first."""
+    timing, ratings = view.inventory.site.timing, view.ratings
+    wait_s = ratings.meter_lag_s + timing.failover_s + timing.reach_s + ratings.pause_settle_s
+    given_s = min(limit.notice_s + limit.due - limit.start, limit.known_s)
+    return given_s < quick_s(timing, ratings) + wait_s and _are_awaited(view)
+
+
+def _are_awaited(view: SiteSnapshot) -> bool:
+    site = view.inventory.site
+    slow = view.ratings.cap_settle_s > site.ratings.cap_settle_s
+    return slow and ramp_limit.has_minute_limit(site)
+
+
+def _fallback_s(view: SiteSnapshot) -> Floats:
+    """By server: how long it would take to make up for its cap, by a pause or by other caps."""
+    timing, allocations = view.inventory.site.timing, view.allocations
+    caps_s = quick_s(timing, view.ratings)
+    pause_s = timing.reach_s + np.maximum(allocations.pause_s, view.ratings.pause_settle_s)
+    pause_s = np.minimum(pause_s + PERIOD_S * view.draws.sliced, caps_s)
+    return select(allocations.pausable, pause_s, caps_s)
 
 
 def _under_way(view: SiteSnapshot) -> Mask:
