@@ -75,8 +75,8 @@ def _asked_falls(record: DrillRecord, amended: Amended) -> Iterator[AskedFall]:
 def _steep(falls: Iterator[AskedFall], mw_per_min: float) -> Iterator[tuple[float, float, float]]:
     """Each one's request, the time at which its whole drop shows in a mean, and that drop."""
     for fall in falls:
-        if fall.settled_s is not None or is_steep(fall, mw_per_min):
-            yield fall.sent_s, (fall.settled_s or fall.due_s) + MEAN_S, fall.drop_mw
+        if is_steep(fall, mw_per_min):
+            yield fall.sent_s, fall.due_s + MEAN_S, fall.drop_mw
 
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:

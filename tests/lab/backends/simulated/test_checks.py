@@ -19,8 +19,8 @@ from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.steep_requests import set_apart
 from wattlease_lab.checks import minute_ramp
-from wattlease_lab.checks.findings import AskedFall, CheckTerms, MinuteRampTerms
-from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, MeterTrace
+from wattlease_lab.checks.findings import CheckTerms, MinuteRampTerms
+from wattlease_lab.record import DrillRecord, EventAnswer, EventSent, FaultLine, MeterTrace
 from wattlease_lab.scenario.genesis import site_of
 
 BASELINE_MW, DROP_MW = 10.0, 4.0
@@ -149,13 +149,30 @@ def test_a_dip_that_came_and_went_excuses_a_tenth_of_its_depth_in_a_baseline(sta
     assert bool(off_the_truth(power, None, 40, [(10, 20)], range_w)) == wrong
 
 
-@pytest.mark.parametrize(("step_kw", "rule"), [(12, "steep request"), (24, "minute ramp")])
-def test_a_gentle_events_own_drop_is_not_excused_by_its_cover(step_kw, rule):
-    """Its 8 kW are just gentle. It gives up to three jobs of 4.95 kW more, as its window opens."""
-    sent = EventSent(10.0, "e", 10.0, deadline_s=20.0, hold_s=9.0, hall=None, drop_mw=0.008)
+@pytest.mark.parametrize("standard", ["budget", "wild"])
+@pytest.mark.parametrize(("drop_mw", "cover_mw"), [(0.008, 0.024), (0.008, 0.048), (0.02, 0.037)])
+def test_no_cover_is_excused_from_the_minutes_limit(drop_mw, cover_mw, standard):
+    """A drop of 8 kW is just gentle, and one of 20 kW is steep."""
+    sent = EventSent(10.0, "e", 10.0, deadline_s=20.0, hold_s=9.0, hall=None, drop_mw=drop_mw)
     history = [sent, EventAnswer(10.1, "e", "accepted", BASELINE_MW)]
-    record = DrillRecord(meter((28, BASELINE_MW - 2 * step_kw / 1e3 - 0.008)), history)
-    limit = MinuteRampTerms(0.035, 3, 0.0, {"e": [AskedFall(10, 30, sent.drop_mw)]})
-    terms = CheckTerms(40, 20, 1.0, minute_ramp=limit)
+    assert minute_rules(history, drop_mw + cover_mw, standard) == ["minute ramp"]
+
+
+@pytest.mark.parametrize(
+    ("fault_s", "fall_mw", "rule"),
+    [(10.05, 0.06, "steep request"), (10.05, 0.09, "minute ramp"), (9.0, 0.06, "minute ramp")],
+)
+def test_a_request_that_a_fault_overtook_is_excused_only_its_drop(fault_s, fall_mw, rule):
+    sent = EventSent(10.0, "e", 10.0, deadline_s=20.0, hold_s=9.0, hall=None, drop_mw=0.05)
+    fault = FaultLine(fault_s, "cut", "agent", ["gpu-00000"], "begin")
+    history = sorted(
+        [sent, fault, EventAnswer(10.1, "e", "refused", BASELINE_MW)], key=lambda x: x.t_s
+    )
+    assert minute_rules(history, fall_mw, "wild") == [rule]
+
+
+def minute_rules(history, fall_mw, standard):
+    record = DrillRecord(meter((28, BASELINE_MW - fall_mw)), history)
+    terms = CheckTerms(40, 20, 1.0, minute_ramp=MinuteRampTerms(0.035, 3, 0.0))
     findings = list(minute_ramp.check(record, terms))
-    assert [x.rule for x in set_apart(findings, record, terms, SimPlan(site(), "budget"))] == [rule]
+    return [x.rule for x in set_apart(findings, record, terms, SimPlan(site(), standard))]
