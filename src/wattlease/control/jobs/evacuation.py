@@ -134,6 +134,9 @@ class Evacuation:
                 queue.has_room(job)
                 and (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None
             ):
+                servers = self.allocations.servers_of[job.number]
+                if not self.agendas.ramp.book.lets_go(servers, job.token):
+                    break
                 queue.send(job, "moved", hall)
                 if capacity.has_judged_enough:
                     break

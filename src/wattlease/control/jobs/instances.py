@@ -132,7 +132,10 @@ class InstanceReconciler:
         self._free(job, set(self.allocations.servers_of[job.number]) - proof.missing)
 
     def _awaits_turn(self, job: JobRecord, proof: Proof, now: LeaseTime) -> bool:
-        """Slices that end together leave a gap, so the leader's own stops go in an even order."""
+        """Slices that end together leave a gap, so the leader's own stops go in an even order.
+
+        A cancel also waits for room under a limit on a minute's fall.
+        """
         servers = self.allocations.servers_of[job.number]
         if job.why != "done" or job.spec.external or proof.asked_at > LONG_AGO:
             return False
@@ -140,6 +143,8 @@ class InstanceReconciler:
         overdue = job.then != "cancelled" and now > proof.since + SLIP_S / 2
         if overdue or self._owed[servers].any():
             return False
+        if job.then == "cancelled" and not self.ramp.book.lets_go(servers, job.token):
+            return True
         return self.ramp.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
 
     def forget(self, job: JobRecord) -> None:

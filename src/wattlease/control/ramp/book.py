@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.ramp import unseen_caps
 from wattlease.control.ramp.claims import (
     Cause,
@@ -129,6 +129,13 @@ class RampBook:
             page.forecast.settling = _settling(ratings)
         if rated_anew:
             self._inherit()
+
+    def lets_go(self, servers: list[int], token: int) -> bool:
+        """Whether there is room for the fall of an instance that can wait to leave its servers."""
+        return self.minute is None or self.minute.falls.lets_go(servers, token)
+
+    def fall_room_w(self) -> float:
+        return self.minute.falls.room_w() if self.minute else NEVER
 
     def add_overdue(self, more_w: float) -> None:
         """A save has been let in since the standing claims were last replaced."""

@@ -13,6 +13,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, between, excess, fitting, select
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
+from wattlease.control.ramp.falls import FallWindow, running_means
 from wattlease.control.ramp.hindsight import Hindsight
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import (
@@ -69,6 +70,7 @@ class MinuteWindow:
         """A rise shows in the leader's readings within this long of its beginning."""
         self._levels: deque[tuple[LeaseTime, float]] = deque()
         """About one for each second, oldest first."""
+        self.falls = FallWindow(site, self._levels)
         self._hindsight = Hindsight(self._shown_s)
         self._read_at = -np.inf
         """When a level was last more than a guess."""
@@ -91,7 +93,7 @@ class MinuteWindow:
         # A job that has never run freely may want all that a new cap allows.
         unknown = view.controlled & view.run & ~view.measured & ~view.verified
         unknown |= view.envelope.standing.rising & ~view.measured
-        bound_w = bound_for_w(view)
+        self.falls.follow(view, bound_w := bound_for_w(view))
         bound_w = bound_w + excess(view.cap_w - bound_w) * unknown
         bound_w = bound_w + (falling_w := unlanded_w(view))
         self._unlanded_w = float(falling_w.sum(dtype=float))
@@ -166,16 +168,11 @@ class MinuteWindow:
             return 0.0
         at, level_w = np.array(self._levels).T
         level_w = np.minimum(level_w, self._hindsight.levels_w(at))
-        first, count = at.searchsorted(at - MEAN_S, side="right"), np.arange(1, len(at) + 1)
-
-        def means(values: Floats) -> Floats:
-            sums: Floats = np.append(0.0, np.cumsum(values))
-            return (sums[count] - sums[first]) / (count - first)
-
         step_w = max(step_w, USUAL_STEP * self._limit_w)
         rise_w = RISE_SHARE * self._limit_w / self._at_meter
         climb_w = rise_w - min(step_w, LARGEST_STEP * self._limit_w)
-        lines_w = means(level_w) + step_w + climb_w * means(now - at) / MINUTE_S
+        lines_w = running_means(at, level_w) + step_w
+        lines_w += climb_w * running_means(at, now - at) / MINUTE_S
         # Just after a fall, the lowest mean is still to come: it has the last few seconds, and then
         # the new level. So the shorter a dip has been, the further the site may come back from it.
         seconds = np.arange(1, min(len(at), MEAN_S) + 1)

@@ -3,6 +3,7 @@
 With `smooth` off it only watches, so that status can name a job whose swing breaks the ramp limit.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.smoothing.allowance import next_allowed_w
 from wattlease.control.smoothing.gang_meter import FAST_RENEWALS, GangMeter, noise_w
+from wattlease.control.smoothing.sinking import SinkingCaps
 from wattlease.control.smoothing.troughs import JobSwing
 from wattlease.control.units import Units
 from wattlease.ledger.memory import SeenSwing
@@ -42,9 +44,9 @@ class WatchedJob(NamedTuple):
 
 
 class Smoother:
-    def __init__(self, logged: dict[int, SeenSwing]) -> None:
+    def __init__(self, logged: dict[int, SeenSwing], fall_room_w: Callable[[], float]) -> None:
         """`logged` has what earlier leaders found, by job number."""
-        self._logged = logged
+        self._logged, self._sinking = logged, SinkingCaps(fall_room_w)
         self._allowed_w = NEVER
         """The largest step that any one unit may keep."""
         self._read_at = self._allowed_at = LONG_AGO
@@ -150,7 +152,7 @@ class Smoother:
         )
         each = [self._caps_of(job, snapshot) for job in told]
         columns = map(np.concatenate, zip(NONE_SMOOTHED, *each, strict=True))
-        self.caps = freeze(SmoothedServers._make(columns))
+        self.caps = freeze(self._sinking.paced(SmoothedServers._make(columns), snapshot))
 
     def _needs_cap(self, job: WatchedJob, snapshot: SiteSnapshot) -> bool:
         """Declarations can be wrong, so a large job is held down until it has been scouted."""

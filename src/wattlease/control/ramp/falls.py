@@ -1,0 +1,73 @@
+"""Room under `ramp_mw_per_min` for the falls that can wait: cancels, moves, drains and smoothing.
+
+Commitments take their turns first, whatever this says. These falls get what is left, by the site's
+level: it is held over a line that sinks from each of the last minute's 10 s means. So whatever else
+has lowered the site, be it a glide or jobs that ended, has used up the same room.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import Floats, excess, select
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.minute_ramp import FALL_SHARE, LARGEST_STEP, MEAN_S, MINUTE_S, USUAL_STEP
+from wattlease.model.site import Site
+from wattlease.model.timing import LeaseTime
+
+
+def running_means(at: Floats, values: Floats) -> Floats:
+    """At each of these times, which are in order: the mean of the last 10 s of values."""
+    first, count = at.searchsorted(at - MEAN_S, side="right"), np.arange(1, len(at) + 1)
+    sums: Floats = np.append(0.0, np.cumsum(values))
+    return (sums[count] - sums[first]) / (count - first)
+
+
+class FallWindow:
+    def __init__(self, site: Site, levels: Sequence[tuple[LeaseTime, float]]) -> None:
+        """`levels` has the servers' power in each recent second, and is kept up by its owner."""
+        self._limit_w, self._levels = ramp_limit.minute_w(site), levels
+        self._view: SiteSnapshot | None = None
+        self._let_go = np.zeros(len(site.servers), np.uint32)
+        """By server: the last instance whose end was given room."""
+        self._busy_w: Floats = np.zeros(len(site.servers))
+        """By server: what would fall if its job left, and has not been counted yet."""
+        self._level_w = 0.0
+        """Where the site is bound for, once every job that has been let go has gone."""
+        self._is_awaited = False
+        """A fall has been refused in this round. None may pass it, or a large one would starve."""
+
+    def follow(self, view: SiteSnapshot, bound_w: Floats) -> None:
+        """`bound_w` is each server's draw, once the orders that it has been given have landed."""
+        allocations, self._view, self._is_awaited = view.allocations, view, False
+        going = allocations.leaving | (allocations.stopping & (self._let_go == allocations.token))
+        busy_w = excess(bound_w - view.inventory.idle_w)
+        self._level_w = float((bound_w - busy_w * going).sum(dtype=float))
+        self._busy_w = select(going, 0.0, busy_w)
+
+    def lets_go(self, servers: list[int], token: int) -> bool:
+        """Whether the instance on these servers may leave them now. If so, it has its room.
+
+        One that is paused has made its fall. One that is too large for any room goes by itself.
+        """
+        if (view := self._view) is None:
+            return False
+        if view.run[servers].any() and (fall_w := float(self._busy_w[servers].sum())):
+            step_w = min(fall_w, LARGEST_STEP * self._limit_w)
+            if self._is_awaited or step_w > self.room_w(step_w):
+                self._is_awaited = True
+                return False
+            self._level_w -= fall_w
+        self._let_go[servers], self._busy_w[servers] = token, 0.0
+        return True
+
+    def room_w(self, step_w: float = 0.0) -> float:
+        """What may fall now, in steps of this size. A larger step has a flatter line."""
+        if self._view is None:
+            return 0.0
+        at, level_w = np.array(self._levels).T
+        step_w = max(step_w, USUAL_STEP * self._limit_w)
+        sink_w = (FALL_SHARE + USUAL_STEP) * self._limit_w - step_w
+        lines_w = running_means(at, level_w - sink_w * (self._view.now - at) / MINUTE_S) - step_w
+        return max(self._level_w - float(lines_w.max()), 0.0)

@@ -1,0 +1,64 @@
+"""Under `ramp_mw_per_min`, cancels, moves, drains and smoothing wait for room to fall."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.live import LiveSite
+from tests.control.power.test_minute_ramp import (
+    FULL_MW,
+    LIMIT_MW,
+    gentle_site,
+    largest_change_mw,
+)
+from tests.control.smoothing.test_smoothing import SWINGS, large_site, steepest_w
+from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
+
+pytestmark = [pytest.mark.full, pytest.mark.virtual]
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_cancels_take_turns(failover):
+    live = gentle_site()
+    live.end_jobs(7)
+    live.wait(30)
+    if failover:
+        live.cluster.leader().kill()
+    live.wait(125)
+    assert live.status().jobs["running"] == 13 and live.power_mw() < FULL_MW - 0.03
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def half_empty_site():
+    layout = {"ramp_mw_per_min": LIMIT_MW, "halls": 2}
+    return LiveSite(12, layout=layout, jobs=(JobGroup("work", 5, checkpoint_gb=400),))
+
+
+def test_a_drain_moves_its_jobs_in_turn():
+    live = half_empty_site()
+    jobs = [live.ask(api.GetJob(job.id)) for job in live.cluster.genesis.running]
+    drained = {name for job in jobs for name in job.servers}
+    live.ask_together([api.DrainNode(name) for name in drained])
+    live.wait(150)
+    jobs = [live.ask(api.GetJob(job.id)) for job in jobs]
+    assert all(job.state == "running" and drained.isdisjoint(job.servers) for job in jobs)
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_a_move_is_refused_while_there_is_no_room_for_its_fall():
+    live = half_empty_site()
+    first, second = (api.MoveJob(job.id) for job in live.cluster.genesis.running[:2])
+    assert live.ask(first).state == "leaving"
+    assert "ramp_mw_per_min" in live.ask(second).message
+    live.wait(60)
+    assert live.ask(second).state == "leaving"
+
+
+def test_smoothing_brings_a_job_down_at_the_pace():
+    live = large_site(replace(SWINGS, swing_period_s=5), smooth=False, changeable=True)
+    assert live.apply(ramp_mw_per_min=LIMIT_MW).applied
+    live.settle(15)
+    assert live.apply(smooth=True).applied
+    live.wait(200)
+    assert largest_change_mw(live) <= LIMIT_MW
+    assert steepest_w(live, live.world.t_s - 15) < 20_000
