@@ -6,7 +6,7 @@ late as the usual pace allows. If that is already past, it begins now and is as 
 Glides in different halls or racks take turns, as `shared_pace` explains.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from itertools import takewhile
 from typing import NamedTuple
@@ -80,6 +80,11 @@ class Glides:
     def behind(self) -> frozenset[str]:
         """The events whose targets have had to give way to the minute's limit."""
         return frozenset(each.id for each in self._catch_ups.stand_ins.values())
+
+    @property
+    def given_way(self) -> Collection[LimitId]:
+        """The limits of those events."""
+        return self._catch_ups.stand_ins.keys()
 
     def is_catching_up(self, limit: Limit) -> bool:
         """Also true of one that is new, if it goes on with the catch-up of the terms it amends."""
