@@ -29,6 +29,22 @@ def test_cancels_take_turns(failover):
     assert largest_change_mw(live) <= LIMIT_MW
 
 
+def test_a_cancel_leaves_the_pace_to_a_glide_that_is_about_to_begin():
+    live = gentle_site(halls=2)
+    answer = live.event("e", 76, hold_s=10, hall="0", drop_mw=0.0135)
+    jobs = (live.ask(api.GetJob(job.id)) for job in live.cluster.genesis.running)
+    elsewhere = {x.name for x in live.cluster.site.servers if x.hall == "1"}
+    name = next(job.id for job in jobs if job.servers[0] in elsewhere)
+    live.wait(1)
+    live.ask(api.CancelJob(name))
+    live.wait(20)
+    assert live.state(name) == "stopping"
+    live.assert_kept(answer)
+    live.wait(30)
+    assert live.state(name) == "cancelled"
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
 def half_empty_site():
     layout = {"ramp_mw_per_min": LIMIT_MW, "halls": 2}
     return LiveSite(12, layout=layout, jobs=(JobGroup("work", 5, checkpoint_gb=400),))

@@ -30,7 +30,13 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.depths import Depths
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.footprints import GLIDE_REACH_S
-from wattlease.control.power.shared_pace import OwedFall, is_steep, lapsing_elsewhere_w, take_turns
+from wattlease.control.power.shared_pace import (
+    OwedFall,
+    is_steep,
+    lapsing_elsewhere_w,
+    next_minute_w,
+    take_turns,
+)
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -66,6 +72,8 @@ class Glides:
         """The lowest glide of each scope, for the governor."""
         self.ahead: list[Limit] = []
         """The limits that are near enough for their falls to have to begin, the first due first."""
+        self.coming_w = 0.0
+        """What the gentle ones will take from the site's meter within a minute."""
 
     def with_promises(self, now: LeaseTime) -> list[Limit]:
         """All that the governor works to, the first due first."""
@@ -182,6 +190,7 @@ class Glides:
                 groups.append([fall])
             else:
                 gentle.append(fall)
+        self.coming_w = next_minute_w(gentle, pace_w)
         for falls in (*groups, gentle):
             for (limit, *_), room_w in zip(falls, take_turns(falls, pace_w, step_s), strict=True):
                 yield limit, spill(limit.scope).inside_w(max(room_w - lapsing_w[limit.identity], 0))

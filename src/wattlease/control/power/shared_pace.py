@@ -114,6 +114,15 @@ def take_turns(falls: list[OwedFall], pace_w: float, step_s: float) -> Iterator[
         falls[place] = its._replace(fall_w=min(its.fall_w, room_w))
 
 
+def next_minute_w(falls: list[OwedFall], pace_w: float) -> float:
+    """How much of these, which are first due first, cannot be left until a minute from now."""
+    owed_w = (
+        at_the_meter_w(falls[: place + 1]) - pace_w * max(its.left_s - MINUTE_S, 0.0)
+        for place, its in enumerate(falls)
+    )
+    return max(0.0, *owed_w) if falls else 0.0
+
+
 class SparePace:
     """What the commitments that have been promised leave of the pace, for one request.
 

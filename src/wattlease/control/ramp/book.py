@@ -134,6 +134,11 @@ class RampBook:
         """Whether there is room for the fall of an instance that can wait to leave its servers."""
         return self.minute is None or self.minute.falls.lets_go(servers, token)
 
+    def expect_falls(self, coming_w: float) -> None:
+        """Commitments will take this much within a minute, so other falls must leave it to them."""
+        if self.minute:
+            self.minute.falls.coming_w = coming_w
+
     def fall_room_w(self) -> float:
         return self.minute.falls.room_w() if self.minute else NEVER
 

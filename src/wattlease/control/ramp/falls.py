@@ -1,8 +1,8 @@
 """Room under `ramp_mw_per_min` for the falls that can wait: cancels, moves, drains and smoothing.
 
-Commitments take their turns first, whatever this says. These falls get what is left, by the site's
-level: it is held over a line that sinks from each of the last minute's 10 s means. So whatever else
-has lowered the site, be it a glide or jobs that ended, has used up the same room.
+Commitments take their turns first, and these falls get what is left. Room is kept for the glides of
+the next minute. The last minute goes by the site's level, which is held over a line that sinks from
+each 10 s mean. So whatever has lowered the site, be it a glide or jobs that ended, has used room.
 """
 
 from collections.abc import Sequence
@@ -10,11 +10,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, excess, select
+from wattlease.control.arrays import NEVER, Floats, excess, select
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import FALL_SHARE, LARGEST_STEP, MEAN_S, MINUTE_S, USUAL_STEP
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
+
+MOST_SHARE = FALL_SHARE + USUAL_STEP
+"""Of the limit: what a minute's falls may add up to. That is the usual pace, after one step."""
 
 
 def running_means(at: Floats, values: Floats) -> Floats:
@@ -37,6 +40,8 @@ class FallWindow:
         """Where the site is bound for, once every job that has been let go has gone."""
         self._is_awaited = False
         """A fall has been refused in this round. None may pass it, or a large one would starve."""
+        self.coming_w = 0.0
+        """What gentle commitments will take within a minute."""
 
     def follow(self, view: SiteSnapshot, bound_w: Floats) -> None:
         """`bound_w` is each server's draw, once the orders that it has been given have landed."""
@@ -55,7 +60,7 @@ class FallWindow:
             return False
         if view.run[servers].any() and (fall_w := float(self._busy_w[servers].sum())):
             step_w = min(fall_w, LARGEST_STEP * self._limit_w)
-            if self._is_awaited or step_w > self.room_w(step_w):
+            if self._is_awaited or step_w > self.room_w(step_w) or fall_w > self._unpromised_w:
                 self._is_awaited = True
                 return False
             self._level_w -= fall_w
@@ -68,6 +73,10 @@ class FallWindow:
             return 0.0
         at, level_w = np.array(self._levels).T
         step_w = max(step_w, USUAL_STEP * self._limit_w)
-        sink_w = (FALL_SHARE + USUAL_STEP) * self._limit_w - step_w
+        sink_w = MOST_SHARE * self._limit_w - step_w
         lines_w = running_means(at, level_w - sink_w * (self._view.now - at) / MINUTE_S) - step_w
-        return max(self._level_w - float(lines_w.max()), 0.0)
+        return max(min(self._level_w - float(lines_w.max()), self._unpromised_w), 0.0)
+
+    @property
+    def _unpromised_w(self) -> float:
+        return MOST_SHARE * self._limit_w - self.coming_w if self.coming_w else NEVER
