@@ -60,8 +60,12 @@ class FallWindow:
             return False
         if view.run[servers].any() and (fall_w := float(self._busy_w[servers].sum())):
             step_w = min(fall_w, LARGEST_STEP * self._limit_w)
-            if self._is_awaited or step_w > self.room_w(step_w) or fall_w > self._unpromised_w:
-                self._is_awaited = True
+            self._is_awaited = (
+                self._is_awaited
+                or step_w > self.room_w(step_w)
+                or fall_w > self._unpromised_w(view.now)
+            )
+            if self._is_awaited:
                 return False
             self._level_w -= fall_w
         self._let_go[servers], self._busy_w[servers] = token, 0.0
@@ -75,8 +79,14 @@ class FallWindow:
         step_w = max(step_w, USUAL_STEP * self._limit_w)
         sink_w = MOST_SHARE * self._limit_w - step_w
         lines_w = running_means(at, level_w - sink_w * (self._view.now - at) / MINUTE_S) - step_w
-        return max(min(self._level_w - float(lines_w.max()), self._unpromised_w), 0.0)
+        room_w = self._level_w - float(lines_w.max())
+        return max(min(room_w, self._unpromised_w(self._view.now)), 0.0)
 
-    @property
-    def _unpromised_w(self) -> float:
-        return MOST_SHARE * self._limit_w - self.coming_w if self.coming_w else NEVER
+    def _unpromised_w(self, now: LeaseTime) -> float:
+        """What is left of the minute that would end when the coming falls have been made."""
+        if not self.coming_w:
+            return NEVER
+        since = now - MINUTE_S * (1 - self.coming_w / (FALL_SHARE * self._limit_w))
+        at, level_w = np.array(self._levels).T
+        from_w = float(running_means(at, level_w)[at > since].max(initial=self._level_w))
+        return MOST_SHARE * self._limit_w - self.coming_w - (from_w - self._level_w)
