@@ -157,6 +157,9 @@ class ContractOracle:
         free_s = min(at_s, *(max(x.asked_s, x.due_s - LEAD_S) for x in claims))
         t_s, true_w = self._racks.between(rack, free_s - BASELINE_S, sale.answered_s)
         least_mw, most_mw = true_w[t_s > at_s - BASELINE_S].min() / 1e6, true_w.max() / 1e6
+        if free_s < at_s:
+            span_s = free_s - BASELINE_S, sale.answered_s
+            most_mw = self._racks.most_with_new_jobs_w(rack, *span_s) / 1e6
         low_mw, high_mw = answer.baseline_range_mw or (answer.baseline_mw,) * 2
         if low_mw > most_mw * (1 + RACK_ERROR) or high_mw < least_mw * (1 - RACK_ERROR):
             truth = f"it drew from {least_mw:.4g} to {most_mw:.4g} MW"

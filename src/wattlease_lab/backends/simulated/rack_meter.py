@@ -11,7 +11,7 @@ from wattlease_lab.record import Floats
 class RackMeter:
     def __init__(self, site: Site, plant: Plant) -> None:
         self._site, self._plant = site, plant
-        self._watched: dict[Rack, tuple[list[int], list[tuple[float, float]]]] = {}
+        self._watched: dict[Rack, tuple[list[int], list[tuple[float, Floats]]]] = {}
 
     def watch(self, rack: Rack) -> None:
         servers = [n for n, x in enumerate(self._site.servers) if (x.hall, x.rack) == rack]
@@ -19,10 +19,25 @@ class RackMeter:
 
     def step(self, t_s: float) -> None:
         for servers, samples in self._watched.values():
-            samples.append((t_s, float(self._plant.draws()[servers].sum())))
+            samples.append((t_s, self._plant.draws()[servers]))
 
     def between(self, rack: Rack, from_s: float, to_s: float) -> tuple[Floats, Floats]:
         """The times of its samples, and its watts."""
-        t_s, power_w = np.array(self._watched[rack][1]).reshape(-1, 2).T
-        inside = (from_s <= t_s) & (t_s <= to_s)
-        return t_s[inside], power_w[inside]
+        t_s, each_w = self._by_server(rack, from_s, to_s)
+        return t_s, each_w.sum(axis=1)
+
+    def most_with_new_jobs_w(self, rack: Rack, from_s: float, to_s: float) -> float:
+        """Its highest power, if the servers that were idle at first had all along drawn their most.
+
+        A job that starts while others are held down adds to a baseline that nobody has read whole.
+        """
+        servers, each_w = self._watched[rack][0], self._by_server(rack, from_s, to_s)[1]
+        idle_w = [self._site.type_named[self._site.servers[n].type].idle_w for n in servers]
+        new = each_w[0] <= np.array(idle_w) + 1
+        return float(np.where(new, each_w.max(axis=0), each_w).sum(axis=1).max())
+
+    def _by_server(self, rack: Rack, from_s: float, to_s: float) -> tuple[Floats, Floats]:
+        servers, samples = self._watched[rack]
+        inside = [sample for sample in samples if from_s <= sample[0] <= to_s]
+        each_w = np.array([watts for _, watts in inside]).reshape(-1, len(servers))
+        return np.array([t_s for t_s, _ in inside]), each_w
