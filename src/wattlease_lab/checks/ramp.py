@@ -40,7 +40,7 @@ def steepest_rise(
 
 
 def excused_until_s(gap: Gap) -> float:
-    return gap.t_s + gap.hidden_s + FIRST_BEATS_S
+    return min(gap.t_s + gap.hidden_s + FIRST_BEATS_S, gap.window_end_s)
 
 
 def _rises_w(t_s: Floats, power_w: Floats) -> Floats:

@@ -24,6 +24,13 @@ def claims_of(
             yield AskedHold(feed.sent.t_s, feed.sent.from_s, feed.sent.until_s)
 
 
+def windows_of(commitments: list[Commitment]) -> Iterator[AskedHold]:
+    """Each ends where its last amendment or its cancel put the end."""
+    for each in commitments:
+        due_s = min([each.due_s, *(fall.due_s for fall in each.falls)])
+        yield AskedHold(each.sent.t_s, due_s, each.end_s)
+
+
 def _of_events(record: DrillRecord, commitments: list[Commitment]) -> Iterator[AskedHold]:
     """An urgent request is shed for before it is answered, and an amendment may move a window."""
     for sent in record.lines(EventSent):

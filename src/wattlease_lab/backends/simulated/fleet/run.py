@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
 from wattlease_lab.backends.simulated import allowances, healing, windows
+from wattlease_lab.backends.simulated.claims import windows_of
 from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
@@ -21,6 +22,7 @@ from wattlease_lab.backends.simulated.fleet.offers import overtaken
 from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, UpsetKind
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
+from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import COUNTED_APART, check_beliefs
 from wattlease_lab.backends.simulated.overruns import outages_by_target
@@ -230,7 +232,11 @@ class FleetRun:
 
     def _with_first_beats(self, findings: list[Finding], terms: CheckTerms) -> list[Finding]:
         """A rise that only the pulses of a fresh gap in the slices explain is counted apart."""
-        gaps = (tuple(cluster.gap_watch.gaps) for cluster in self.sites)
+        holds = list(windows_of(self._grid.commitments))
+        for own in (x for x in self.record.lines(EventSent) if x.site is not None):
+            due_s = own.start_s + own.deadline_s
+            holds.append(AskedHold(own.t_s, due_s, due_s + own.hold_s))
+        gaps = (cluster.gap_watch.in_windows(holds) for cluster in self.sites)
         sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
         steep = any(each.rule == "ramp" for each in findings)
         if not steep or any(ramp.check(self.record, replace(terms, sites=sites))):
