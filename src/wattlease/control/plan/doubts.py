@@ -22,14 +22,28 @@ def hedge_w(snapshot: SiteSnapshot, doubted_w: list[Floats]) -> Floats:
     Nobody can tell whether silent servers slice. If the other slices are made even for one answer,
     they are very uneven for the other, and the ramp's book must keep room for that. Half way
     between the two, either answer needs only half as much room. `doubted_w` is from `doubts_w`.
+    Where that is too coarse, the slices are made even for what those servers last reported.
     """
-    half_w: Floats = sum(doubted_w, np.zeros(SLOTS)) / 2
+    seen_w = last_seen_w(snapshot)
+    half_w: Floats = sum(doubted_w, np.zeros(SLOTS)) / 2 - seen_w
     if not (size_w := float(np.ptp(half_w))):
-        return half_w
+        return seen_w
     inventory = snapshot.inventory
     most_w = ramp_limit.most_ripple_w(inventory.site, snapshot.slices_room_w)
     fine = float((inventory.min_cap_w - inventory.idle_w).max()) <= FINE * most_w
-    return half_w * (min(MOST_HEDGE * most_w / size_w, 1.0) * fine)
+    return seen_w + half_w * (min(MOST_HEDGE * most_w / size_w, 1.0) * fine)
+
+
+def last_seen_w(snapshot: SiteSnapshot) -> Floats:
+    """The ripple of silent servers that last reported slices, and count as running all the same.
+
+    An earlier leader may have resumed them. But a resume is answered at once, so that can be true
+    of one round's raises at most, which fit the ramp. The others go on slicing.
+    """
+    standing = snapshot.envelope.standing
+    seen = snapshot.silent & snapshot.top_run & standing.doubted & snapshot.draws.sliced
+    seen &= snapshot.current & ~(standing.running | standing.rising)
+    return ripple_of_w(snapshot, seen, snapshot.inventory.min_cap_w)
 
 
 def rippling(draws: Draws) -> Mask:

@@ -7,6 +7,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.plan.balance import flips, too_uneven
+from wattlease.control.plan.doubts import last_seen_w
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import SETTLED, Plan, Planner
 from wattlease.control.plan.shedding import Shed
@@ -16,8 +17,9 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan | None, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
     allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
-    allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w())))
-    if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w()) <= allowed_w:
+    seen_w = last_seen_w(snapshot)
+    allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w() + seen_w)))
+    if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w() + seen_w) <= allowed_w:
         return
     cost = np.exp(planner.pause_price) * (np.where(plan.paused, SETTLED, 1) if plan else 1)
     cost[plan.price == 0 if plan else ~planner.limited] = NEVER
@@ -29,6 +31,7 @@ def use_spares(view: SiteSnapshot, shed: Shed, plan: Plan, planner: Callable[[],
     if not (view.draws.sliced & ~plan.run).any():
         return
     site, ripple_w = view.inventory.site, view.lasting_pulses(shed.run).ripple_w()
+    ripple_w += last_seen_w(view)
     if np.ptp(ripple_w) <= ramp_limit.most_ripple_w(site, view.slices_room_w):
         return
     if (its := planner()).gap_fillers.any():
@@ -53,6 +56,7 @@ def hold_back(snapshot: SiteSnapshot, shed: Shed, wanted: list[Levels]) -> None:
     pulses = snapshot.draws.pulses(snapshot.units, shed.cap_w, new & snapshot.controlled)
     sliced = ~np.where(snapshot.silent, snapshot.top_run, shed.run)
     ripple_w = snapshot.draws.pulses(snapshot.units, shed.cap_w, sliced).ripple_w()
+    ripple_w += last_seen_w(snapshot)
     uneven = too_uneven(pulses, ripple_w, snapshot.inventory.site, snapshot.slices_room_w)
     if uneven.any():
         run, excesses_w = shed.run, [max(shed.excess_w(each), 0.0) for each in wanted]

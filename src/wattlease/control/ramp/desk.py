@@ -54,6 +54,8 @@ class GrantedRises(NamedTuple):
     capped: Ints
     """The servers whose caps must fall to `capped_w` before their jobs save."""
     capped_w: Floats
+    late: Ints
+    """The silent servers from which their pauses are to be withheld."""
 
 
 class RampDesk:
@@ -114,7 +116,8 @@ class RampDesk:
             granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
         if not self.capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
-        return GrantedRises(granted, shifts, capped, ceiling_w[capped])
+        late = self.slices.late_pauses(snapshot, ripple, wanted)
+        return GrantedRises(granted, shifts, capped, ceiling_w[capped], late)
 
     def next_round_at(self, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
         """The next round comes before it is due, if the raises that wait will have room earlier."""

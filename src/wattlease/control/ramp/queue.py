@@ -28,17 +28,25 @@ def line_up(
     raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises, free_w: float
 ) -> RaiseQueue:
     """The first of these raises, in an order that keeps the slices even."""
-    # Slices must end somehow, unless a limit keeps others that they would leave uneven.
-    needed = bool(wanted.first[raises.servers].any() or not wanted.slices_stay)
+    # Slices must end somehow, unless others stay that they would leave uneven.
+    stay = wanted.slices_stay or _silent_slices_need_others(ripple, snapshot)
+    needed = bool(wanted.first[raises.servers].any() or not stay)
     releases = Releases(raises, snapshot)
-    if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.known_w)).servers):
+    if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.likely_w)).servers):
         return RaiseQueue(Releases(mends, snapshot), fills_gap=True, needed=needed)
     balanced = releases.in_balance(ripple.known_w + ripple.hedge_w, free_w, needed)
     return RaiseQueue(Releases(balanced, snapshot), fills_gap=False, needed=needed)
 
 
+def _silent_slices_need_others(ripple: SiteRipple, snapshot: SiteSnapshot) -> bool:
+    """No order ends the slices of silent servers, and by themselves these would pass the limit."""
+    inventory = snapshot.inventory
+    resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
+    return ripple.unanswering_w > snapshot.slices_room_w + resume_w
+
+
 def is_outgrown(ripple: SiteRipple, snapshot: SiteSnapshot) -> bool:
-    size_w = float(np.ptp(ripple.known_w))
+    size_w = float(np.ptp(ripple.likely_w))
     return size_w > 0 and size_w > allowed_ripple_w(snapshot)
 
 
@@ -74,10 +82,10 @@ def as_claims(
 
 def _growth_w(releases: Releases, ripple: SiteRipple) -> Floats | float:
     """Under a hedge the ripple may have either of two shapes, which are about as large."""
-    growth_w = releases.growth_w(ripple.known_w)
-    if not ripple.hedge_w.any():
+    growth_w = releases.growth_w(ripple.likely_w)
+    if not ripple.unsure_w.any():
         return growth_w
-    return np.maximum(growth_w, releases.growth_w(ripple.known_w + 2 * ripple.hedge_w))
+    return np.maximum(growth_w, releases.growth_w(ripple.likely_w + 2 * ripple.unsure_w))
 
 
 def cap_courses(servers: Ints, snapshot: SiteSnapshot) -> Ints:

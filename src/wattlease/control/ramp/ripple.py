@@ -17,6 +17,7 @@ from wattlease.control.groups import Groups
 from wattlease.control.plan.doubts import (
     doubts_w,
     hedge_w,
+    last_seen_w,
     ripple_of_w,
     unmeasured_pulses,
     unmeasured_ripple_w,
@@ -82,6 +83,39 @@ class SiteRipple:
     def hedge_w(self) -> Floats:
         """By slot: shifts and releases even out the sum of this and the known ripple."""
         return hedge_w(self._snapshot, self._doubts_w)
+
+    @cached_property
+    def last_seen_w(self) -> Floats:
+        """The part of the hedge that is most likely there."""
+        return last_seen_w(self._snapshot)
+
+    @property
+    def likely_w(self) -> Floats:
+        return self.known_w + self.last_seen_w
+
+    @property
+    def unsure_w(self) -> Floats:
+        """The rest of the hedge. The truth lies that far to one side or the other."""
+        return self.hedge_w - self.last_seen_w
+
+    @cached_property
+    def unanswering_w(self) -> float:
+        """The ripple that silent servers' slices would make if all other slices ended."""
+        snapshot = self._snapshot
+        slicing = snapshot.silent & snapshot.draws.sliced & ~snapshot.top_run
+        own_w = ripple_of_w(snapshot, slicing, snapshot.inventory.min_cap_w)
+        return float(np.ptp(own_w + self.last_seen_w))
+
+    @cached_property
+    def late_w(self) -> Floats:
+        """By slot: what silent servers would add by taking the pauses that they have missed."""
+        return ripple_of_w(self._snapshot, self.late, self._snapshot.inventory.min_cap_w)
+
+    @cached_property
+    def late(self) -> Mask:
+        snapshot = self._snapshot
+        unsent = snapshot.envelope.server_table.pause_withheld
+        return self.slicing & snapshot.silent & snapshot.running & ~unsent
 
     @cached_property
     def _doubts_w(self) -> list[Floats]:

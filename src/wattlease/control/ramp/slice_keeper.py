@@ -87,6 +87,19 @@ class SliceKeeper:
             return True, orders
         return self._take_turns_to_stop(snapshot, ripple, wanted)
 
+    def late_pauses(self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises) -> Ints:
+        """The silent servers that must not take the pauses which they have missed.
+
+        The other slices have been made even without theirs, which would now make a beat. A target
+        that is not safe without them comes first.
+        """
+        if not ripple.late.any() or any(room.safe_w <= 0 for room in wanted.rooms):
+            return np.zeros(0, np.intp)
+        even_w = ripple.lasting.ripple_w() + ripple.last_seen_w
+        most_w = ramp_limit.most_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
+        beats = np.ptp(even_w + ripple.late_w) > max(most_w, np.ptp(even_w))
+        return np.flatnonzero(ripple.late & beats)
+
     def _even_out(
         self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
     ) -> ShiftOrders | None:
@@ -94,7 +107,7 @@ class SliceKeeper:
         pulses, hedge_w = ripple.lasting, ripple.hedge_w
         size_w = float(np.ptp(pulses.ripple_w() + hedge_w))
         most_w = ramp_limit.most_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
-        if size_w + np.ptp(hedge_w) <= most_w:
+        if size_w + np.ptp(ripple.unsure_w) <= most_w:
             return None
         return self._shift(snapshot, pulses, ripple, wanted, WORTH_A_SHIFT * size_w)
 
@@ -156,7 +169,7 @@ class SliceKeeper:
             spare_w[room.scope] = min(spare_w.get(room.scope, NEVER), max(room.safe_w, 0.0))
         ceilings = {x: _ceiling(snapshot, pulses, x, room_w) for x, room_w in spare_w.items()}
         aim_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
-        aim_w -= float(np.ptp(ripple.hedge_w)) * AIM_UNDER_HEDGE
+        aim_w -= float(np.ptp(ripple.unsure_w)) * AIM_UNDER_HEDGE
         lone = able[units.heads]
         terms = aim_w, enough_w, [*ceilings.values()], ripple.hedge_w
         rows, slots = shifts(pulses, lone, *terms)

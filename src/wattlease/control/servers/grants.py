@@ -237,7 +237,7 @@ class Grants:
         table = np.empty(len(servers), ORDER)
         table["sequence"] = server_table.sequence[servers]
         table["cap_w"] = server_table.cap_w[servers]
-        table["run"] = server_table.run[servers]
+        table["run"] = server_table.run[servers] | server_table.pause_withheld[servers]
         table["raise_from"] = server_table.raise_from[servers]
         table["raise_s"] = server_table.raise_until[servers] - quoted_at
         pusher = self._pushers.relay[servers]

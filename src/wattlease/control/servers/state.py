@@ -41,6 +41,8 @@ class ServerTable:
         # Without `raise_from` a lease cannot raise, so these first orders only extend leases.
         self.cap_w = inventory.peak_w.copy()
         self.run = np.ones(count, bool)
+        self.pause_withheld = np.zeros(count, bool)
+        """It is silent and may have taken its pause, but its leases no longer order that."""
         self.table_number = 1
         self.sequence = np.ones(count, np.uint32)
         self.owed_since = np.full(count, now)
@@ -117,9 +119,18 @@ class ServerTable:
         self.sequence[servers], self.changed[servers] = self.table_number, True
         self.owed_since[servers] = np.minimum(self.owed_since[servers], now)
 
+    def withhold_pauses(self, servers: Ints, now: LeaseTime) -> None:
+        """Leave these as they are, paused or not, when they come back. It raises nothing."""
+        if len(servers):
+            self.pause_withheld[servers] = True
+            self.repeat_orders(servers, now)
+
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
-        self.owed_since[owing[self.acknowledged(owing)]] = NEVER
+        answered = owing[self.acknowledged(owing)]
+        self.owed_since[answered] = NEVER
+        back = answered[self.pause_withheld[answered]]
+        self.run[back], self.pause_withheld[back] = True, False
         rising = np.flatnonzero(self.rise_cap_w > 0)
         spent = self.readings["version"][rising] != self.raise_from[rising]
         over = rising[self.acknowledged(rising) & spent]
