@@ -109,7 +109,9 @@ class SliceKeeper:
         most_w = ramp_limit.most_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
         if size_w + np.ptp(ripple.unsure_w) <= most_w:
             return None
-        return self._shift(snapshot, pulses, ripple, wanted, WORTH_A_SHIFT * size_w)
+        beat_w = np.ptp(pulses.ripple_w() + hedge_w + snapshot.former_slices_w(WHOLE_SITE))
+        over = bool(beat_w > ramp_limit.step_beside_w(snapshot.inventory.site, 0))
+        return self._shift(snapshot, pulses, ripple, wanted, WORTH_A_SHIFT * size_w, over)
 
     def _take_turns_to_stop(
         self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
@@ -154,8 +156,13 @@ class SliceKeeper:
         ripple: SiteRipple,
         wanted: WantedRises,
         enough_w: float,
+        over_limit: bool = False,
     ) -> ShiftOrders | None:
-        """Shifts, if any can bring the ripple of these pulses down to `enough_w`."""
+        """Shifts, if any can bring the ripple of these pulses down to `enough_w`.
+
+        A beat that is `over_limit` has left the book no room, and its gap is seldom a whole slice
+        wide. So the new slices may then overhang the gap by the height of one.
+        """
         server_table, units, now = self._server_table, snapshot.units, snapshot.now
         if self._fruitless_at < now < self._fruitless_at + FRUITLESS_S:
             return None
@@ -164,13 +171,14 @@ class SliceKeeper:
         able &= snapshot.current & (server_table.rise_cap_w == 0) & snapshot.allocations.alone
         if (doubled := server_table.shifts.doubled(now)) is not None:
             able &= ~doubled
-        spare_w = {WHOLE_SITE: max(self._book.free_w(now), 0.0)}
+        lone = able[units.heads]
+        overhang_w = float(pulses.height_w[lone].max(initial=0)) * over_limit
+        spare_w = {WHOLE_SITE: max(self._book.free_w(now), 0.0) + overhang_w}
         for room in wanted.rooms:
             spare_w[room.scope] = min(spare_w.get(room.scope, NEVER), max(room.safe_w, 0.0))
         ceilings = {x: _ceiling(snapshot, pulses, x, room_w) for x, room_w in spare_w.items()}
         aim_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w) / 2
         aim_w -= float(np.ptp(ripple.unsure_w)) * AIM_UNDER_HEDGE
-        lone = able[units.heads]
         terms = aim_w, enough_w, [*ceilings.values()], ripple.hedge_w
         rows, slots = shifts(pulses, lone, *terms)
         if not len(rows):
