@@ -103,6 +103,7 @@ class RampDesk:
         raises = wanted.raises[wanted.raises.cap_w <= ceiling_w[wanted.raises.servers]]
         capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
         self._note_wanted(snapshot, raises, capped)
+        raises = self.slices.resumable(raises, snapshot, wanted)
         self.book.withdraw(Cause.RAISE)
         self._refused_w = np.zeros(0)
         busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)

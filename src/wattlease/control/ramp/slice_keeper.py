@@ -9,6 +9,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
 from wattlease.control.plan.balance import release_order
 from wattlease.control.plan.gaps import Ceiling, shifts
+from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
@@ -86,6 +87,12 @@ class SliceKeeper:
         if orders := self._even_out(snapshot, ripple, wanted):
             return True, orders
         return self._take_turns_to_stop(snapshot, ripple, wanted)
+
+    def resumable(self, raises: Raises, snapshot: SiteSnapshot, wanted: WantedRises) -> Raises:
+        """These raises, less the resumes that must wait for a second shift to be over."""
+        if (tripled := self._server_table.shifts.tripled_by_a_resume(snapshot.now)) is None:
+            return raises
+        return raises[~(tripled & ~snapshot.run & ~wanted.first)[raises.servers]]
 
     def late_pauses(self, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises) -> Ints:
         """The silent servers that must not take the pauses which they have missed.

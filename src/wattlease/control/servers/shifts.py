@@ -65,6 +65,13 @@ class Shifts:
         """The servers that have not reported since their last shift would have been over."""
         return np.greater(self._former_until, heard)
 
+    def tripled_by_a_resume(self, now: LeaseTime) -> Mask | None:
+        """The servers that run in two phases, of which neither is the one that a resume restores.
+
+        Paused again at once, such a job would have three slices, and its reports name only two.
+        """
+        return None if (doubled := self.doubled(now)) is None else doubled & (self.former_s != 0)
+
     def doubled(self, now: LeaseTime) -> Mask | None:
         """The servers that may still run in their former slices. None if there are none."""
         return None if now >= self._until else self._former_until > now
