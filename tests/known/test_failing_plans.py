@@ -27,7 +27,6 @@ BROKEN = {
     "minute-ramps-536107899": {"minute ramp", "offer"},
     "plain-519852285": {"load"},
     "plain-519852690": {"load"},
-    "standing-limits-519852079": {"ramp"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 

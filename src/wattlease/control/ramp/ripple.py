@@ -151,9 +151,13 @@ class SiteRipple:
         resumed[one.servers] = ~snapshot.run[one.servers]
         ended_w = ripple_of_w(snapshot, resumed, snapshot.cap_w)
         added_w = rise_w - ended_w - unmeasured_ripple_w(snapshot, resumed)
-        rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in shapes_w], axis=0)
-        slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
-        return bool(rises_w[slot] <= max(self._room_w, needed * _best_w(rises_w)))
+        by_shape_w = np.array([_steepest_w(x, x + added_w, snapshot) for x in shapes_w])
+        rises_w = by_shape_w.max(axis=0)
+        if needed and rises_w.min() > ramp_limit.largest_step_w(snapshot.inventory.site):
+            # No moment is safe under the worst shape, which must not decide for all the others.
+            rises_w = by_shape_w.mean(axis=0)
+            return bool(rises_w[_slot_of(snapshot)] <= _best_w(rises_w))
+        return bool(rises_w[_slot_of(snapshot)] <= max(self._room_w, needed * _best_w(rises_w)))
 
     def fit_at_no_moment(self, steps_w: Floats) -> Mask:
         if steps_w.max(initial=0) + np.ptp(self.shapes_w) <= self._room_w:
@@ -261,6 +265,10 @@ def _self_slicing(snapshot: SiteSnapshot, servers: Mask) -> Ints:
 
 def _pulses_w(snapshot: SiteSnapshot, at: Ints) -> float:
     return float((snapshot.draws.high_w[at] - snapshot.draws.rest_w[at]).sum())
+
+
+def _slot_of(snapshot: SiteSnapshot) -> int:
+    return int(snapshot.calendar_s / SLOT_S) % SLOTS
 
 
 def _best_w(rises_w: Floats) -> float:
