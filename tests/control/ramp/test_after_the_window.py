@@ -66,9 +66,9 @@ def test_other_jobs_stay_sliced_for_as_long_as_silent_servers_need_them():
     _, end_s = take_whole_offer(live)
     wait_until(live, end_s - 1)
     live.cluster.network.cut.update(of_one_phase(live))
-    live.wait(120)
+    live.wait(200)
     assert steepest_after_w(live, end_s) <= RAMP_W
-    assert 5 < (~live.snapshot().run).sum() < 30
+    assert 5 < (~live.snapshot().run).sum() <= 15
     live.cluster.network.cut.clear()
     live.wait(90)
     assert live.snapshot().run.all()

@@ -28,13 +28,14 @@ def line_up(
     raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises, free_w: float
 ) -> RaiseQueue:
     """The first of these raises, in an order that keeps the slices even."""
-    # Slices must end somehow, unless others stay that they would leave uneven.
-    stay = wanted.slices_stay or _silent_slices_need_others(ripple, snapshot)
-    needed = bool(wanted.first[raises.servers].any() or not stay)
+    # Slices must end somehow, unless a limit keeps others that they would leave uneven.
+    first = bool(wanted.first[raises.servers].any())
+    needed = first or not wanted.slices_stay
     releases = Releases(raises, snapshot)
     if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.likely_w)).servers):
         return RaiseQueue(Releases(mends, snapshot), fills_gap=True, needed=needed)
-    balanced = releases.in_balance(ripple.known_w + ripple.hedge_w, free_w, needed)
+    past_room = first or (needed and not _silent_slices_need_others(ripple, snapshot))
+    balanced = releases.in_balance(ripple.known_w + ripple.hedge_w, free_w, past_room)
     return RaiseQueue(Releases(balanced, snapshot), fills_gap=False, needed=needed)
 
 
