@@ -105,6 +105,19 @@ class Releases:
         ripple_w = snapshot.ripple_under_w(snapshot.run, scope)
         return self._by_raise((ripple_w - ended_w).max(axis=1) - ripple_w.max())
 
+    def urgent(self, first: Mask, ripple_w: Floats) -> "Releases":
+        """Only the raises that are `first`, if the ripple that the earliest of them leaves fits.
+
+        If it does not, the releases that were put ahead of it to clear its way still go before it.
+        """
+        alone = self.only(first)
+        if not alone._ends_any:
+            return alone
+        most_w = max(self._snapshot.slices_room_w, float(np.ptp(ripple_w)))
+        if np.ptp(ripple_w - alone._ended_w[0]) <= most_w:
+            return alone
+        return self.only(first | (self._ends_slices & ~np.logical_or.accumulate(first)))
+
     def only(self, chosen: Mask) -> "Releases":
         return self if chosen.all() else Releases(self.raises[chosen], self._snapshot)
 
