@@ -46,6 +46,17 @@ def last_seen_w(snapshot: SiteSnapshot) -> Floats:
     return ripple_of_w(snapshot, seen, snapshot.inventory.min_cap_w)
 
 
+def likely_ripple_w(snapshot: SiteSnapshot, run: Mask, known_w: Floats) -> Floats:
+    """`known_w`, the ripple under these orders, with the slices that silent servers last reported.
+
+    Those count at their lowest caps, so beside them all others do. A new leader takes every cap to
+    be still settling, and the taller slices would leave a gap that is not there.
+    """
+    if not (seen_w := last_seen_w(snapshot)).any():
+        return known_w
+    return snapshot.lasting_pulses(run).ripple_w() + seen_w
+
+
 def rippling(draws: Draws) -> Mask:
     """The servers whose slices are known to have gaps between them, and so count in the ripple."""
     return draws.sliced & (draws.duty + draws.stop.overrun_s / PERIOD_S < 1)

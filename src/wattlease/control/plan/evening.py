@@ -7,7 +7,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.plan.balance import flips, too_uneven
-from wattlease.control.plan.doubts import last_seen_w
+from wattlease.control.plan.doubts import last_seen_w, likely_ripple_w
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import SETTLED, Plan, Planner
 from wattlease.control.plan.shedding import Shed
@@ -17,9 +17,10 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 def fill_gaps(snapshot: SiteSnapshot, shed: Shed, plan: Plan | None, planner: Planner) -> None:
     """Slice a few more jobs, if those about to be sliced would leave a large ripple."""
     allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site, snapshot.slices_room_w)
-    seen_w = last_seen_w(snapshot)
-    allowed_w = max(allowed_w, float(np.ptp(snapshot.pulses.ripple_w() + seen_w)))
-    if np.ptp(ripple_w := snapshot.pulses_under(shed.run).ripple_w() + seen_w) <= allowed_w:
+    present_w = likely_ripple_w(snapshot, snapshot.run, snapshot.pulses.ripple_w())
+    allowed_w = max(allowed_w, float(np.ptp(present_w)))
+    ripple_w = likely_ripple_w(snapshot, shed.run, snapshot.pulses_under(shed.run).ripple_w())
+    if np.ptp(ripple_w) <= allowed_w:
         return
     cost = np.exp(planner.pause_price) * (np.where(plan.paused, SETTLED, 1) if plan else 1)
     cost[plan.price == 0 if plan else ~planner.limited] = NEVER

@@ -252,7 +252,7 @@ class RampDesk:
         at = releases.raises.servers
         priority = Priority.FILLS_GAP if queue.fills_gap else Priority.ORDINARY
         if (promised := wanted.first[at] & ~snapshot.run[at]).any():
-            releases = releases.urgent(promised, ripple.known_w + ripple.hedge_w)
+            releases = releases.urgent(promised, ripple.hedged_w)
             priority = max(priority, Priority.PROMISED)
         raises = releases.raises
         if not len(raises.servers):

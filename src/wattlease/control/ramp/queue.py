@@ -35,7 +35,7 @@ def line_up(
     if is_outgrown(ripple, snapshot) and len((mends := releases.mending(ripple.likely_w)).servers):
         return RaiseQueue(Releases(mends, snapshot), fills_gap=True, needed=needed)
     past_room = first or (needed and not _silent_slices_need_others(ripple, snapshot))
-    balanced = releases.in_balance(ripple.known_w + ripple.hedge_w, free_w, past_room)
+    balanced = releases.in_balance(ripple.hedged_w, free_w, past_room)
     return RaiseQueue(Releases(balanced, snapshot), fills_gap=False, needed=needed)
 
 

@@ -18,6 +18,7 @@ from wattlease.control.plan.doubts import (
     doubts_w,
     hedge_w,
     last_seen_w,
+    likely_ripple_w,
     ripple_of_w,
     unmeasured_pulses,
     unmeasured_ripple_w,
@@ -89,9 +90,14 @@ class SiteRipple:
         """The part of the hedge that is most likely there."""
         return last_seen_w(self._snapshot)
 
-    @property
+    @cached_property
     def likely_w(self) -> Floats:
-        return self.known_w + self.last_seen_w
+        return likely_ripple_w(self._snapshot, self._run, self.known_w)
+
+    @property
+    def hedged_w(self) -> Floats:
+        """The ripple that releases keep even."""
+        return self.likely_w + self.unsure_w
 
     @property
     def unsure_w(self) -> Floats:
