@@ -23,8 +23,6 @@ BROKEN = {
     "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
-    "racks-519851437": {"target"},
-    "standing-limits-519852079": {"ramp"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 
