@@ -34,13 +34,16 @@ def aftermath_s(inventory: Inventory) -> float:
     return inventory.site.timing.lease_s + inventory.site.self_cap_s(inventory.ratings)
 
 
-def _held_back(snapshot: SiteSnapshot) -> Mask:
-    """The servers whose jobs have run freely, and do not now, as after a measurement."""
+def _held_back(snapshot: SiteSnapshot, allocations: Allocations) -> int:
+    """How many servers' jobs have run freely, and need a leader to do so again."""
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
     held = (cap_w < snapshot.most_cap_w - 1) | ~(snapshot.run & snapshot.running)
-    at_work = snapshot.responsive & snapshot.measured & (snapshot.phase == Phase.RUNNING)
-    held_back: Mask = held & at_work
-    return held_back
+    held = (held | (snapshot.phase < Phase.RUNNING)) & snapshot.responsive & snapshot.has_job
+    at_work = snapshot.measured & (snapshot.phase == Phase.RUNNING)
+    starting = np.flatnonzero(held & ~at_work & (snapshot.phase <= Phase.RUNNING)).tolist()
+    restored = sum(bool(job and job.checkpoint) for job in map(allocations.job_on, starting))
+    away = (job for job in allocations.interrupted.values() if job.state == "parked")
+    return int((held & at_work).sum()) + restored + sum(job.spec.servers for job in away)
 
 
 @dataclass(eq=False)
@@ -110,7 +113,7 @@ class Maintainer:
         untold = np.flatnonzero(self._untold(record, snapshot)).tolist()
         names = [snapshot.inventory.names[server] for server in untold[:MOST_NAMED]]
         ending = record.ended or record.until - self.clock.calendar(now) < timedelta()
-        ramping = int(_held_back(snapshot).sum())
+        ramping = _held_back(snapshot, self.allocations)
         return MaintenanceView(record.until, record.by, ending, len(untold), names, ramping)
 
     def _untold(self, record: MaintenanceRecord, snapshot: SiteSnapshot) -> Mask:

@@ -1,0 +1,11 @@
+# `maintenance start` said that the controllers could stop, while jobs were parked
+
+**Found by** a model tester, on real daemons, with no fault. A deep event was cancelled, and the command returned at once. Four jobs stood still for the whole maintenance.
+
+**Cause.** It waited only for running jobs that were capped or paused.
+
+**Fix.** It also waits for parked jobs, and for those that are being restored, until they run freely.
+
+**Cost.** The command waits for servers to boot. It goes on waiting if a parked job has nowhere to run, though the maintenance is in force.
+
+**Test.** `tests/control/test_switching.py::test_maintenance_is_not_ready_until_parked_jobs_are_back_at_full_power`.
