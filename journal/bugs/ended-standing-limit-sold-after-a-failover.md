@@ -7,3 +7,7 @@
 **Fix.** A new leader takes up each standing limit that took a limit and ended in the last 30 minutes, if its scope is still held. It costs a pass over the standing limits, once a term.
 
 **Test.** `tests/control/events/test_reserves_beside_halls.py::test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back[True]`.
+
+## The same after a firing
+
+A model tester saw another reserve give 77% on real daemons. A firing had been released after its period, so its reserve's claim was gone, and nothing counted its load as away. Such a firing now returns as an event does. The test is `test_the_load_of_a_firing_that_outlasts_its_period_is_not_sold_before_it_is_back`, in the same file.

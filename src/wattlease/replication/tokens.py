@@ -18,6 +18,7 @@ from wattlease.replication.calls import BUSY, RequestCopy
 from wattlease.replication.clock import CalendarClock
 from wattlease.replication.entries import CommonState
 
+TOKENS_IN_DOUBT = "the log was restored, and the stores have yet to say which tokens were revoked"
 AccessPlan = tuple[AccessChange | None, Callable[[], object]]
 """What a request adds to the log, and its answer after that. Another entry may get in first."""
 
@@ -40,8 +41,7 @@ class TokenHandler:
         doubted = self._state.doubted
         doubts_all = (doubted and self.hears_stores) or self.doubts_all()
         if caller.token in doubted or (caller.token and doubts_all):
-            why = "the log was restored, and the stores have yet to say which tokens were revoked"
-            raise ProblemError("unavailable", why)
+            raise ProblemError("unavailable", TOKENS_IN_DOUBT)
 
     def handle(self, request: api.AccessRequest, copy: RequestCopy[Any], now: LeaseTime) -> None:
         reply, at = copy.reply, self._clock.calendar(now)

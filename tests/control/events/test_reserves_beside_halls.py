@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.control.events.test_reserves import take_offer
+from tests.control.events.test_reserves import book, take_offer
 from tests.control.live import LiveSite
 from tests.control.power.test_footprints import assert_delivers, wait_until
 from tests.lab.backends.simulated.sites import GPU
@@ -92,5 +92,16 @@ def test_the_load_of_a_cancelled_standing_limit_is_not_sold_before_it_is_back(fa
     if fails_over:
         live.cluster.leader().kill()
         live.wait(4)
+    refused = live.event("e", 8, 60, hall="1", drop_mw=0.01)
+    assert refused.result == "refused" and "reserve 'r'" in refused.reason
+
+
+def test_the_load_of_a_firing_that_outlasts_its_period_is_not_sold_before_it_is_back():
+    live = LiveSite(12, layout={"halls": 3, "ramp_mw_per_min": 0.03})
+    assert book(live, "first", 0.015, for_s=8, deadline_s=2.5, hold_s=20).result == "accepted"
+    take_offer(live, "r", 0.95, deadline_s=2.5)
+    live.ask(api.CallReserve("first", "c"))
+    live.wait(26)
+    assert live.ask(api.GetReserve("first")).state == "ended"
     refused = live.event("e", 8, 60, hall="1", drop_mw=0.01)
     assert refused.result == "refused" and "reserve 'r'" in refused.reason

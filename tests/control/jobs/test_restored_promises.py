@@ -280,3 +280,22 @@ def test_the_file_that_was_in_force_is_accepted_though_an_ended_job_had_another_
     live.change(**last)
     live.restore(12)
     assert live.apply(**last).refusals == []
+
+
+def test_a_token_in_doubt_fires_no_reserve():
+    live, outcomes = BackedUp(), []
+    live.ask(api.CreateToken(name="grid", role="grid", sha256="b" * 64))
+    period = live.world.calendar(), live.world.calendar(600)
+    live.ask(api.BookReserve(ReserveRequest("r", 0.002, *period, 10, 20)))
+    live.back_up()
+    live.ask(api.RevokeToken("grid"))
+    live.wait(3)
+    for store in live.cluster.stores:
+        store.kill()
+    live.restore(3)
+    to, caller = live.cluster.leader(), Caller("grid", "grid", "b" * 64)
+    assert to.core.ledger.state.access.doubted
+    request = api.CallReserve("r", "c"), caller, outcomes.append, to.clock.read()
+    to.call(to.life, to.core.take, *request)
+    live.wait(1)
+    assert [getattr(each, "code", each) for each in outcomes] == ["unavailable"]

@@ -73,8 +73,9 @@ class Returns:
     def _last_ended(self, event: EventRecord, snapshot: SiteSnapshot) -> Limit | None:
         """Its deepest target, if it has been eased, cancelled or run to its end."""
         clock, now = self._commitments.clock, snapshot.now
-        if event.target_w is None or event.reserve:
-            return None
+        claims = self._commitments.standby.claims
+        if event.target_w is None or (event.reserve and any(x.id == event.reserve for x in claims)):
+            return None  # A reserve's claim has the return of its firings.
         if not event.has_trace and event.start > min(event.end, clock.calendar(now)):
             return None  # Nothing was done for it.
         ends = map(clock.lease_time, (event.end, *(step.until for step in event.steps)))

@@ -87,6 +87,11 @@ class Allocations(JobColumns):
         rest = self.version, state.maintenance, state.roll_call is None, bool(state.reserves)
         return AllocationStamp((self.layout, ledger.stops_version, state.format), rest)
 
+    def parked_servers(self) -> int:
+        """How many servers the jobs that are parked, or on their way out, will need again."""
+        jobs = *self.interrupted.values(), *self.departing.values()
+        return sum(x.spec.servers for x in jobs if x.state in ("parked", "leaving"))
+
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 

@@ -42,8 +42,7 @@ def _held_back(snapshot: SiteSnapshot, allocations: Allocations) -> int:
     at_work = snapshot.measured & (snapshot.phase == Phase.RUNNING)
     starting = np.flatnonzero(held & ~at_work & (snapshot.phase <= Phase.RUNNING)).tolist()
     restored = sum(bool(job and job.checkpoint) for job in map(allocations.job_on, starting))
-    away = (job for job in allocations.interrupted.values() if job.state == "parked")
-    return int((held & at_work).sum()) + restored + sum(job.spec.servers for job in away)
+    return int((held & at_work).sum()) + restored + allocations.parked_servers()
 
 
 @dataclass(eq=False)

@@ -67,12 +67,15 @@ class Takeover:
         held = (held & ~snapshot.allocations.dead) | (snapshot.current & ~snapshot.running)
         unanswered = np.flatnonzero(self._unanswered(snapshot))[:MOST_NAMED].tolist()
         silent = np.flatnonzero(~told & snapshot.silent & ~snapshot.allocations.dead)
+        ramping = int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum())
+        if not told.any():  # The daemons may be stopped next, and only they can bring these back.
+            ramping += self.allocations.parked_servers()
         return ControlView(
             controlled=control.counted.names[:MOST_NAMED],
             shadow=int(inventory.shadow.sum()),
             joining=int((told & ~inventory.among(control.counted)).sum()),
             unanswered=[inventory.names[server] for server in unanswered],
-            ramping=int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum()),
+            ramping=ramping,
             silent=[inventory.names[server] for server in silent[:MOST_NAMED].tolist()],
         )
 
