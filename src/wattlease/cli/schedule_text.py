@@ -53,8 +53,8 @@ def _answer_row(answer: "IntervalAnswer") -> tuple[object, ...]:
         feasible = None if answer.feasible_mw is None else at_most(answer.feasible_mw)
         amounts = f"drop {power(asked.drop_mw)}", feasible
     outcome = styled(answer.outcome, "bold red" if answer.reason else "")
-    length = duration((asked.end - asked.start).total_seconds())
-    return wall_clock(asked.start), length, *amounts, outcome
+    since = answer.since or asked.start
+    return wall_clock(since), duration((asked.end - since).total_seconds()), *amounts, outcome
 
 
 def render_schedule(view: "ScheduleView") -> "RenderableType":
@@ -64,7 +64,9 @@ def render_schedule(view: "ScheduleView") -> "RenderableType":
     rows = table(
         ("EVENT", "FROM", "FOR", "TARGET", "STATE", "VERDICT"), map(_booked_row, view.booked)
     )
-    return stack(_facts(view), *(refusal if view.reason else []), "", rows)
+    earlier = [f"{view.earlier:,} earlier intervals are in `wattlease schedule report`."]
+    facts = _facts(view), *(refusal if view.reason else [])
+    return stack(*facts, *(earlier if view.earlier else []), "", rows)
 
 
 def _booked_row(booked: "BookedInterval") -> tuple[object, ...]:

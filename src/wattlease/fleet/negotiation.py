@@ -10,6 +10,7 @@ Accepting an event, amending it, giving cover back and moving shares are all thi
 
 A client that is refused gets an offer, and takes it with a new request. So an offer counts only
 what that request would find: the sites that it would be for, their fresh quotes, and logged holds.
+Any one site may be lost before then, so an offer leaves out the site that gives the most.
 """
 
 from collections.abc import Container
@@ -22,11 +23,12 @@ from wattlease.fleet.contact import ShareWindow, SiteContact
 from wattlease.fleet.quotes import FreshQuotes
 from wattlease.fleet.shares import ShareKeeper, as_sent
 from wattlease.fleet.sites import Sites
-from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w
+from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w, worst_loss
 from wattlease.fleet.state import ShareHold, Split
 from wattlease.model import api
 from wattlease.model.shares import LIMIT_SUFFIX, ShareQuote
-from wattlease.model.timing import LeaseTime
+from wattlease.model.spoken import watts
+from wattlease.model.timing import NEVER, LeaseTime
 
 SILENT_S = 1.2
 """A site that says nothing for this long is left out. One that lives answers a poll sooner."""
@@ -52,7 +54,7 @@ Choice = dict[str, ShareHold | None]
 @dataclass(frozen=True)
 class Impasse:
     least_w: float | None
-    """The lowest target that could be met, if there is still time for any."""
+    """The lowest target that is on offer, if there is still time for any."""
     why: str
 
 
@@ -71,6 +73,8 @@ class ShareTalks:
         self._sites, self._keeper, self._clock = sites, keeper, sites.clock
         self.waives_cover = False
         """Only for mending an event whose holds already fall short."""
+        self.may_be_steep = True
+        """Only the grid's target may make a site fall faster than its `ramp_mw_per_min` allows."""
         self._began_at = self._asked_again_at = now
         self._left_s = window.due_s - self._clock.seconds(now)
         self._tried: list[tuple[Choice, bool]] = []
@@ -121,14 +125,25 @@ class ShareTalks:
     def impasse(self, now: LeaseTime, silent: Container[str] = ()) -> Impasse:
         """How far the sites could go, by what is known of them now."""
         bids = zip(self.stakes, self.bids(now), strict=True)
-        return self._impasse(
-            {site: self._fixed(site, None) if site in silent else bid for site, bid in bids}, now
-        )
+        heard = {site: self._fixed(site, None) if site in silent else bid for site, bid in bids}
+        return self._impasse(heard, now, silent)
 
-    def _impasse(self, bids: dict[str, Bid], now: LeaseTime) -> Impasse:
+    def _impasse(
+        self, bids: dict[str, Bid], now: LeaseTime, silent: Container[str] = ()
+    ) -> Impasse:
         if not bids:
             return Impasse(None, "every site has left the fleet")
-        return Impasse(least_w(bids.values()), self._limited_by(bids, now))
+        lowest_w, why = least_w(bids.values()), self._limited_by(bids, now)
+        if any(it.name in silent or self._is_silent(it, now) for it in self._contacts()):
+            return Impasse(lowest_w, why)  # That is the one loss which the budget allows.
+        kept = {site: _as_held(hold) for site in bids if (hold := self._logged(site, now))}
+        lost, offered_w = worst_loss(bids, kept, self.peak_w)
+        if offered_w > lowest_w:
+            why = (
+                f"{lost} may be cut off before an offer is taken, though the sites can now go down "
+                f"to {watts(lowest_w)}; {why}"
+            )
+        return Impasse(max(offered_w, lowest_w), why)
 
     def firm_bids(self, now: LeaseTime) -> dict[str, Bid]:
         """What a new request would find. The holds that were made here will be released by then."""
@@ -136,7 +151,21 @@ class ShareTalks:
         return {site: self._firm_bid(site, now) for site in self.stakes if site in sites}
 
     def bids(self, now: LeaseTime, stretch: float = 0.0) -> list[Bid]:
-        return [self._bid(site, now, stretch) for site in self.stakes]
+        bids = [self._bid(site, now, stretch) for site in self.stakes]
+        return bids if self.may_be_steep else self._gentle(bids, now)
+
+    def _gentle(self, bids: list[Bid], now: LeaseTime) -> list[Bid]:
+        """With no limit that is steep for its site, unless the site is held that low already."""
+        due_s, gentle = self.window.due_s, []
+        for (site, stake), bid in zip(self.stakes.items(), bids, strict=True):
+            contact, floor_w = self._sites.contacts.get(site), 0.0
+            if contact:
+                floor_w = contact.gentle_floor_w(due_s - self._clock.seconds(now))
+                in_force = (it for it in stake.holds if it.due_s <= due_s < (it.until_s or NEVER))
+                held_w = (it.limit_w for it in in_force if contact.holds(self.event, it))
+                floor_w = min([floor_w, bid.top_w, *held_w])
+            gentle.append(bid._replace(floor_w=max(bid.floor_w, floor_w)))
+        return gentle
 
     def standing(self, now: LeaseTime) -> Choice:
         """The best that is held so far."""
@@ -161,10 +190,12 @@ class ShareTalks:
 
     def _budget_is_spent(self, choice: Choice, now: LeaseTime) -> bool:
         return self.waives_cover or any(
-            choice[contact.name] is None
-            and (not contact.in_reach(now) or self._owes_answer(contact.name))
+            choice[contact.name] is None and self._is_silent(contact, now)
             for contact in self._contacts()
         )
+
+    def _is_silent(self, contact: SiteContact, now: LeaseTime) -> bool:
+        return not contact.in_reach(now) or self._owes_answer(contact.name)
 
     def _contacts(self) -> list[SiteContact]:
         """A site that was forced out of the fleet has none."""
@@ -269,9 +300,13 @@ class ShareTalks:
             return fixed
         return self._down_to(min(floor_w, fixed.floor_w), contact, now)
 
-    def _firm_bid(self, site: str, now: LeaseTime) -> Bid:
+    def _logged(self, site: str, now: LeaseTime) -> ShareHold | None:
+        """The hold that the site keeps if these talks fail."""
         made_here = {hold.id for hold in self._asked.get(site, ())}
-        logged = next((it for it in self._held(site, now) if it.id not in made_here), None)
+        return next((it for it in self._held(site, now) if it.id not in made_here), None)
+
+    def _firm_bid(self, site: str, now: LeaseTime) -> Bid:
+        logged = self._logged(site, now)
         fixed, quote = self._fixed(site, logged), self._fresh.of(site, now)
         if quote is None or (contact := self._bidder(site, now)) is None:
             return fixed
@@ -291,7 +326,7 @@ class ShareTalks:
         contact = self._sites.contacts.get(site)
         if contact is None or not contact.takes_shares(now) or self._owes_answer(site):
             return None
-        if self.event in contact.shares and contact.shares[self.event].withdrawn:
+        if self._keeper.is_withdrawn(self.event, contact):
             return None
         # Its load may have gone before the drop was asked for, and would then pass for a share.
         if contact.has_less_than(self.stakes[site].unseen_w):
@@ -316,6 +351,10 @@ class ShareTalks:
         )
         if (limits_w := _market(bids, has_cover).cheapest(self.target_w)) is None:
             return False
+        if (gentle := self._gentle(bids, now)) != bids and (
+            gentle_w := _market(gentle, has_cover).cheapest(self.target_w)
+        ):
+            bids, limits_w = gentle, gentle_w
         if (sparing := self._sparing_the_slow(bids, now)) != bids:
             cost = SiteMarket(bids).cost
             spared_w = _market(sparing, has_cover).cheapest(self.target_w)

@@ -1,23 +1,33 @@
 """One launched rank: its record, its files and its processes."""
 
+import signal
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from wattlease.job import wait_flag
 from wattlease.model.ports import Rank
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
 from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
-from wattlease.runner.groups import Cgroup, Family, Group
+from wattlease.runner.groups import Cgroup, Family, Group, SignalledGroup
+from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
+from wattlease.runner.ssh_guests import guests
 from wattlease.runner.state_folder import read_ended
 from wattlease.system import clock
 
 
 def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
+    if isinstance(group := _group_of(record, folder, server), SignalledGroup):
+        group.own_stops = OwnStops(folder.own_stops)
+    return group
+
+
+def _group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
     if record.boot != procfs.boot_id():
         return Family((0, 0), folder.folder)  # Pids and start times mean nothing now.
     if record.pods is not None:
@@ -62,6 +72,14 @@ class Instance:
             if self.folder.paused.exists() == wanted:
                 return frozen
 
+    def end(self) -> bool:
+        """Be rid of its processes, and of those that its gang has started here by ssh."""
+        if not self.group.end():
+            return False
+        same_boot = self.record.boot == procfs.boot_id()
+        procfs.send(found := guests(self.folder.hosts) if same_boot else [], signal.SIGKILL)
+        return not found
+
     def shift(self, shift_s: float) -> None:
         """The slicers of a rank with no folder on tmpfs are too old to follow."""
         if self._slices and not self._slices.gang and self.folder.in_memory:
@@ -95,7 +113,7 @@ class Instance:
         status, orders = folder.read_status(), folder.read_orders()
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
-        waiting = record.pause == "step" and status.waiting
+        waiting = record.pause == "step" and self._waits(status.waiting)
         shift_s, former_shift_s, former_for_s = self._shifts_s(paused)
         return Rank(
             token=record.token,
@@ -115,7 +133,9 @@ class Instance:
             ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,
             hopeless=status.hopeless,
-            awaits_verdict=status.waiting and not paused and 0 < orders.save == status.saved,
+            awaits_verdict=self._waits(status.waiting)
+            and not paused
+            and 0 < orders.save == status.saved,
             unmovable=status.unmovable,
             went_back=status.went_back,
             wants_save=status.wants_save,
@@ -124,13 +144,18 @@ class Instance:
     def look_in_memory(self, last: Rank) -> Rank:
         """The last look, brought up to date with all that needs no disk."""
         paused = self.folder.paused.exists()
-        waiting = self.record.pause == "step" and last.paused and not last.pausing
+        waiting = self.record.pause == "step" and self._waits(last.paused and not last.pausing)
         rank = replace(last, paused=paused, pausable=self.pausable)
         rank.pausing = not self._keep(paused) and paused and not waiting
         rank.shift_s, rank.former_shift_s, rank.former_for_s = self._shifts_s(paused)
         if not self.folder.read_orders().save:
             rank.held, rank.awaits_verdict = 0, False
         return rank
+
+    def _waits(self, as_written: bool) -> bool:
+        """A rank that uses the flag may be late in writing this."""
+        shown = wait_flag.shown_by(self.folder.wait_flag) if self.record.pause == "step" else None
+        return as_written if shown is None else shown
 
     def _keep(self, paused: bool) -> bool:
         """See that a pause holds, or could. True if the job is frozen, or sliced for good."""

@@ -9,8 +9,10 @@ from tests.control.live import LiveSite
 from wattlease.model import api
 from wattlease.model.access import Identity
 from wattlease.model.api import Caller
+from wattlease.model.jobs import JobSpec
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Workload
+from wattlease.persistence import backups
 from wattlease.replication.access import TokenCreated
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
@@ -246,3 +248,35 @@ def test_a_job_that_only_the_stores_know_keeps_its_team():
     site.crash(server)
     site.world.run_for(25)
     assert (site.job("job")["team"], site.audit().count("job found")) == ("ml", 1)
+
+
+def as_if_from_format_5(monkeypatch):
+    replay = backups.replay
+    monkeypatch.setattr(backups, "replay", lambda *args: replace(replay(*args), format=5))
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        test_a_lost_change_of_halls_closes_offers_until_it_is_applied_to_the_busy_server,
+        test_a_revoked_token_works_at_no_time_after_a_restore,
+    ],
+)
+def test_a_backup_from_before_the_upgrade_is_doubted_as_much(test, monkeypatch):
+    as_if_from_format_5(monkeypatch)
+    test()
+
+
+def test_the_file_that_was_in_force_is_accepted_though_an_ended_job_had_another_workload():
+    live = BackedUp(2, jobs=())
+    work, site = live.cluster.site.workloads[0], live.cluster.site
+    live.change(workloads=(work, replace(work, name="old")))
+    live.ask(api.SubmitJob("job", JobSpec("old", pause="freeze")))
+    live.wait(5)
+    live.back_up()
+    live.ask(api.CancelJob("job"))
+    live.wait(20)
+    last = {"workloads": (work,), "ramp_mw_per_s": site.ramp_mw_per_s / 2}
+    live.change(**last)
+    live.restore(12)
+    assert live.apply(**last).refusals == []

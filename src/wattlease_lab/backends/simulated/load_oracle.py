@@ -5,9 +5,11 @@ baseline less the load that has gone since. Both ways of getting that wrong are 
 second, whether or not anybody asks for a drop.
 """
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from heapq import nlargest
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.record import MeterSample
 
 EVERY_S = 1.0
 NEWS_S = 6.0
@@ -53,9 +56,11 @@ class LoadOracle:
         self._fans_share = fans_share
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._ranks: dict[tuple[int, int], _Rank] = {}
-        self._placed: set[tuple[int, int]] = set()
-        """Each server, with every job that a leader has had on it."""
+        self._placed: dict[tuple[int, int], float] = {}
+        """By server and job: when a leader last had it there."""
         self._seen_s = self._checked_s = -np.inf
+        self._times_s: list[float] = []
+        self._samples: list[MeterSample] = []
         self._idle_w: Floats | None = None
         self._terms_s: dict[int, tuple[float, float]] = {}
         """When each leader took office, and when it was last seen."""
@@ -66,7 +71,7 @@ class LoadOracle:
         """`beyond_w` is what the site truly draws beside its servers."""
         if snapshot.inventory.names != self._names:
             return
-        self._placed.update(enumerate(snapshot.allocations.number.tolist()))
+        self._placed |= dict.fromkeys(enumerate(snapshot.allocations.number.tolist()), now_s)
         if now_s < self._checked_s + EVERY_S:
             return
         self._checked_s, self._idle_w = now_s, snapshot.inventory.idle_w
@@ -76,8 +81,10 @@ class LoadOracle:
             for problem in self._check(leader, snapshot, scope, beyond_w * (scope == WHOLE_SITE)):
                 self.findings = self.findings or [Finding("load", f"scope {scope}: {problem}")]
 
-    def step(self, now_s: float) -> None:
+    def step(self, now_s: float, sample: MeterSample) -> None:
         """Follow the plant while no leader looks, or a job's end would be dated too early."""
+        self._times_s.append(now_s)
+        self._samples.append(sample)
         if self._idle_w is not None and now_s > self._seen_s + 1.5 * EVERY_S:
             self._follow_plant(now_s, self._idle_w)
 
@@ -112,11 +119,15 @@ class LoadOracle:
         jobs_w = sum(x.mean_w(edges_s) for x in ranks)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
         rest_w = max(rest_w, baseline_w - jobs_w)
-        left_w = rest_w + self._most_left_w(leader, snapshot, scope, ranks)
+        left_w = rest_w + self._most_left_w(leader, snapshot, scope, ranks, since_s)
         fallen_w = leader.baselines.fallen_w(snapshot, scope, at_s)
         if baseline_w - fallen_w > left_w + METER_SHARE * baseline_w:
             yield f"a drop counts from {baseline_w - fallen_w:.0f} W, and {left_w:.0f} W are left"
         gone_w = self._most_gone_w(leader, snapshot, scope, ranks, baseline_w)
+        if fallen_w <= gone_w + METER_SHARE * baseline_w:
+            return
+        # A job may have ended on a silent server before the baseline, which then had it as a guess.
+        gone_w += max(baseline_w - beyond_w - self._true_mean_w(scope, edges_s), 0.0)
         if fallen_w > gone_w + METER_SHARE * baseline_w and self._was_logged(edges_s[1:]):
             yield f"{fallen_w:.0f} W are said to have gone, and at most {gone_w:.0f} W have"
 
@@ -134,11 +145,13 @@ class LoadOracle:
         gone_w = inventory.total(inventory.idle_w * crashed, scope)
         gone_w += sum(x.high_w - x.low_w * self._must_count(x, leader) for x in ranks)
         # Fans truly draw less for a while after a job has stood still.
-        gone_w += self._fans_share * baseline_w
-        # A job may have ended on a silent server before the baseline, which then had it as a guess.
-        if range_w := leader.baselines.range_w(snapshot, scope, baseline_w):
-            gone_w += baseline_w - range_w[0]
-        return gone_w
+        return gone_w + self._fans_share * baseline_w
+
+    def _true_mean_w(self, scope: int, edges_s: list[float]) -> float:
+        places = [bisect_left(self._times_s, edge_s) for edge_s in edges_s]
+        periods = (self._samples[a : b + 1] for a, b in zip(places[::2], places[1::2], strict=True))
+        samples = [sample for period in periods for sample in period] or self._samples[-1:]
+        return fmean(x.site_w if scope == WHOLE_SITE else x.halls_w[scope] for x in samples)
 
     def _was_logged(self, edges_s: list[float]) -> bool:
         """A leader that falls as a hold begins or ends may leave no figures in the log.
@@ -149,13 +162,13 @@ class LoadOracle:
         return not any(abs(each_s - edge_s) < NEWS_S for each_s in changes_s for edge_s in edges_s)
 
     def _most_left_w(
-        self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+        self, leader: Leader, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank], since_s: float
     ) -> float:
         """Of ranks that may still run, and of live jobs that may have been sent away.
 
         Such a job counts once, however many of the scope's servers it has been on.
         """
-        draws_w = self._unlaunched_w(snapshot, scope, ranks)
+        draws_w = self._unlaunched_w(snapshot, scope, ranks, since_s)
         for rank in ranks:
             draws_w[rank.job].append(rank.high_w)
         may_run = [rank for rank in ranks if self._may_run(rank, snapshot)]
@@ -168,18 +181,18 @@ class LoadOracle:
         return sum(sum(nlargest(count, draws_w[number])) for number, count in counts.items())
 
     def _unlaunched_w(
-        self, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank]
+        self, snapshot: SiteSnapshot, scope: int, ranks: list[_Rank], since_s: float
     ) -> defaultdict[int, list[float]]:
         """By job, for each rank that was placed there and never launched: its draw elsewhere.
 
-        One that waits there now counts too, if it last ran there before any of `ranks`.
+        So does one that has waited there since the baseline, if it last ran there before that.
         """
         inventory, draws_w = snapshot.inventory, defaultdict(list)
         inside, most_w = inventory.within(scope), inventory.peak_w - inventory.idle_w
         ran_w = {rank.job: rank.high_w for rank in self._ranks.values()}
         lately = {(rank.job, rank.server) for rank in ranks}
-        for server, job in self._placed:
-            waits_again = snapshot.allocations.number[server] == job and (job, server) not in lately
+        for (server, job), placed_s in self._placed.items():
+            waits_again = placed_s > since_s and (job, server) not in lately
             if inside[server] and (waits_again or (job, server) not in self._ranks):
                 draws_w[job].append(ran_w.get(job, float(most_w[server])))
         return draws_w
