@@ -3,7 +3,7 @@
 The units stand in a queue. A unit's grace is the time that all those up to it take to fall from
 their present draws to their safe caps. Those that are worth least go first, so a short outage costs
 little. Those under a coming limit go before all others, so that their scope keeps to its glide.
-No lease ends while relays would be pausing jobs for such a limit.
+No lease ends while relays would be pausing jobs for a hall's limit.
 """
 
 from collections.abc import Callable
@@ -21,6 +21,7 @@ from wattlease.control.power.ceiling_keeper import SPARE_GRACE_S, CeilingKeeper
 from wattlease.control.power.shared_pace import lapsing_w
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.minute import bound_for_w
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.drafts import draft_for
 from wattlease.control.servers.graces import Graces
@@ -119,8 +120,8 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: f
         unknown = kept & (view.envelope.standing.heard == LONG_AGO)
         each_s = np.where(unknown, lapsing_w(view) / pace_w, each_s)
         fixed_s, each_s[lapsing] = each_s[lapsing], 0.0
-        # Relays go by the time of day, and a grace begins where the usual lease ends.
-        flights = leaderless.flights(ahead, view).values()
+        # A target for the whole site needs every lease, so none can be put off behind its stairs.
+        flights = leaderless.flights((x for x in ahead if x.scope != WHOLE_SITE), view).values()
         stairs = leaderless.busy_times_s(flights, view.now + site.timing.lease_s)
         fixed, fixed_s = np.append(fixed, stairs[0]), np.append(fixed_s, stairs[1])
         turn_s, ends_s = units.sum(each_s), np.empty(units.count)
