@@ -75,6 +75,8 @@ A report names one former phase. So a job that is shifted a second time, resumed
 
 ## Open: a gap that parking leaves, with no room to fill it
 
+[A later entry](bugs/urgent-release-skips-its-turn.md) mends a part of this.
+
 Stored plan 15 rose by 2,341 W in a second, against a limit of 2,175 W. It has 35 servers, slices of 630 W, and clocks up to 50 ms out.
 It fails at `16be764e` and passes at its parent. That commit concerns only unmeasured slices, and none adds to this ripple, so we take it to have re-rolled the run.
 
@@ -108,4 +110,4 @@ The gap is filled too late. The crashed servers count as silent, and so as perha
 So one is ordered at 3.1 s, one at 3.3 s and three at 3.7 s. The rise comes between 6.0 and 6.5 s, while those three may still run in both their slices.
 The leader expects a ripple of 9.1 kW once they have moved, and finds no further shift until 7.0 s.
 
-No mend was tried, so it is not known whether shifts that need not wait for the log would be early enough.
+It was [mended later](bugs/gap-with-no-room-for-shifts.md), and the wait for the log was not the cause.
