@@ -22,11 +22,7 @@ BROKEN = {
     "fleet-519850780": {"load"},
     "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
-    "large-519852623": {"envelope"},
-    "large-519853178": {"envelope"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
-    "plain-519852285": {"load"},
-    "plain-519852690": {"load"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 

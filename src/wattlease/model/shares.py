@@ -24,6 +24,10 @@ MAX_LIVE_HOLDS = 1000
 MOST_SKEW_S = 0.5
 """Sites' readings are added second by second, so their calendars must agree to within this."""
 
+QUOTE_LIFE_S = 5.0
+"""A site stands by a quote for this long. The quote may be 1.5 s old when a fleet makes an offer,
+which stands for 2 s. The fleet may then wait 1.2 s for a lost site, before it asks the others."""
+
 LogPlace = tuple[int, int]
 """A site's history, and an index in its log. Answers that arrive late are put in order by it."""
 Watts = Annotated[float, Meta(ge=0, le=1e12)]
@@ -48,6 +52,8 @@ class ShareState(Struct, frozen=True):
     """Only in the answer to the request that asked for them."""
     withdrawn: bool = False
     """The site's operator has taken the site out of this event."""
+    history: int | None = None
+    """With `withdrawn`, from format 6: the fleet's log whose event that was."""
 
 
 class ShareSeconds(EventSeconds, frozen=True):
@@ -57,6 +63,8 @@ class ShareSeconds(EventSeconds, frozen=True):
     """The site's baseline as the share began, once it has logged that."""
     sold_w: list[tuple[float, Watts]] = []
     """From each Unix time on: the drop that the site has sold to its own other buyers."""
+    estimated_w: list[Watts] = []
+    """For each of `runs`: the part of its likely power that no meter showed."""
 
 
 class SiteFacts(Struct, frozen=True):
@@ -85,6 +93,10 @@ class SiteTerms(Struct, frozen=True):
     """It sheds at once for a hold that is due within this time, and confirms before it answers."""
     work: float
     """Its rate of work with nothing held back: the sum of its jobs' servers' weights."""
+    longest_s: float | None = None
+    """Its operator allows no longer share. The floors are for shares of at most this length."""
+    pace_w_per_s: float | None = None
+    """With `ramp_mw_per_min`: a fall that is quicker than this is steep."""
 
 
 class SiteOutlook(Struct, frozen=True):

@@ -134,7 +134,9 @@ class RollCaller:
     def _lost_change(self) -> SiteDiff | None:
         """From the restored inventory to a later one on the stores, until a file is applied."""
         roll_call, paper, site = self._state.roll_call, self._papers.newest, self._inventory.site
-        if roll_call is None or roll_call.revision is None or paper.revision <= roll_call.revision:
+        in_force = self.allocations.ledger.revision
+        revision = roll_call.doubted_revision(in_force) if roll_call else None
+        if revision is None or paper.revision <= revision:
             return None
         if paper is not self._compared:
             self._compared = paper
@@ -165,8 +167,10 @@ class RollCaller:
         self._misfit = False
         for ranks in islice(self._instances(snapshot), MOST_A_ROUND):
             self._adopt(ranks, everyone and listed)
-        complete = self._salvage(snapshot.now) and self._accounted.all() and listed and revoked
-        if complete and self._recover() and self._write_off(snapshot):
+        complete = self._salvage(snapshot.now) and self._accounted.all() and revoked
+        if complete and not (listed or self._state.roll_call.unlisted or self.missing()):
+            self._write_off(snapshot)  # Or jobs that had ended could keep the right file out.
+        elif complete and listed and self._recover() and self._write_off(snapshot):
             called = entries.RollCalled(tuple(self._papers.unknown()), self._papers.token_ceiling)
             self.decisions.decide("roll call", called)
 
@@ -176,6 +180,13 @@ class RollCaller:
         elif isinstance(change, entries.InstanceFound | entries.JobFound):
             for job in jobs:
                 self.copy_manager.survey(job)
+
+    def doubts_tokens(self) -> bool:
+        """For a log that was restored in format 5, and so cannot list the tokens in doubt."""
+        if (roll_call := self._state.roll_call) is None or roll_call.has_doubts:
+            return False
+        lost = self._papers.revoked - self._state.access.revoked.keys()
+        return bool(lost) or not self.copy_manager.knows_former_inventory()
 
     def _revoke_again(self) -> bool:
         """Log the revocations that only the stores know. True once none is left."""

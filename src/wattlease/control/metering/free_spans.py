@@ -5,12 +5,12 @@ from datetime import UTC, datetime
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.loads import FreeSpan
-from wattlease.model.seconds import UNWATCHED_S
+from wattlease.model.seconds import READING_AGE_S, UNWATCHED_S
 from wattlease.model.views import Period
 
 KEPT_SPANS, KEPT_S = 1000, 200.0
@@ -26,6 +26,7 @@ class FreeMean(NamedTuple):
     load_w: float
     under_w: float
     over_w: float
+    blur_w: float
 
 
 class FreeSpans:
@@ -54,6 +55,20 @@ class FreeSpans:
         while len(self._spans) > 1 and self.last_s > calendar_s:
             self._covered_s -= self._spans.pop().length_s
 
+    def take_out(self, since_s: float, gone_w: float) -> None:
+        """So much of the power since that calendar time turns out not to have been drawn."""
+        for back in range(1, len(self._spans) + 1):
+            if (span := self._spans[-back]).end_s <= since_s:
+                return
+            less_w = gone_w * min((span.end_s - since_s) / span.length_s, 1.0)
+            self._spans[-back] = replace(
+                span,
+                power_w=span.power_w - less_w,
+                load_w=span.load_w - less_w,
+                under_w=max(span.under_w - less_w, 0.0),
+                over_w=span.over_w + less_w,  # It may have fallen silent first, and off later.
+            )
+
     def newest(self, before_s: float = NEVER) -> list[FreeSpan]:
         """Oldest first, from a little over a baseline's worth before a calendar time."""
         taken, covered_s = [], 0.0
@@ -68,7 +83,7 @@ class FreeSpans:
         """Of the last ten free seconds before a time. The oldest span stands for any that lack."""
         sums_j, left_s, figures_w = [0.0] * len(FreeMean._fields), BASELINE_S, None
         for span in reversed(self._spans):
-            figures_w = span.power_w, span.load_w, span.under_w, span.over_w
+            figures_w = span.power_w, span.load_w, span.under_w, span.over_w, span.blur_w
             if (part_s := min(_part_before_s(span, before_s), left_s)) > 0:
                 sums_j = [j + w * part_s for j, w in zip(sums_j, figures_w, strict=True)]
                 if (left_s := left_s - part_s) <= 0:
@@ -77,6 +92,27 @@ class FreeSpans:
             return None
         pairs = zip(sums_j, figures_w, strict=True)
         return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
+
+    def lag_doubt_w(self, before_s: float = NEVER) -> float:
+        """How far that mean can be from the true one of the `named_periods`, as load changes.
+
+        A change that we ordered is counted at once, and any other up to two readings' ages late.
+        """
+        earlier = self.mean(min(before_s, self.last_s) - READING_AGE_S)
+        return (
+            abs(mean.power_w - earlier.power_w)
+            if earlier and (mean := self.mean(before_s))
+            else 0.0
+        )
+
+    def named_periods(self, before_s: float = NEVER) -> list[Period]:
+        """When the power of `periods` was truly drawn. No edge may move into a held second."""
+        if len(periods := self.periods(before_s)) != 1:
+            return periods
+        earlier = self.periods(periods[0].until.timestamp() - READING_AGE_S)
+        if len(earlier) != 1 or earlier[0].since >= periods[0].since:
+            return periods
+        return [replace(earlier[0], power_mw=periods[0].power_mw)]
 
     def unrecorded_s(self, before_s: float = NEVER) -> float:
         """How many of those ten seconds no reading speaks for. Its two ends bridge a short gap."""

@@ -10,11 +10,11 @@ import msgspec
 from wattlease.control.arrays import NEVER
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
-from wattlease.control.events.quotes import QUOTED_S
 from wattlease.control.leader import Leader
 from wattlease.control.plan.planner import Planner
 from wattlease.control.power.admission import Admission, least_offer
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.ramp_limit import fall_pace_w_per_s, has_minute_limit
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.programmes import OtherProgrammes, unpadded
@@ -25,6 +25,7 @@ from wattlease.model.shares import (
     HOLD_PREFIX,
     LIMIT_SUFFIX,
     PADDING_S,
+    QUOTE_LIFE_S,
     LogPlace,
     ShareQuote,
     SiteFacts,
@@ -68,6 +69,7 @@ class Outlooks:
         baseline_w = leader.baselines.power_w(view, WHOLE_SITE)
         fallen_w = leader.baselines.fallen_w(view, WHOLE_SITE, at.timestamp())
         doubt = leader.baselines.doubt(view, WHOLE_SITE)
+        sampled_w = (second.estimated_w[WHOLE_SITE] for second in leader.history.recent(1))
         return SiteOutlook(
             place=place,
             calendar_s=at.timestamp(),
@@ -75,7 +77,7 @@ class Outlooks:
             facts=SiteFacts(baseline_w, fallen_w, most_w(view, WHOLE_SITE), state.history),
             terms=terms,
             power_w=max(float(view.estimate_w.sum()) + view.overhead_w, 0.0),
-            estimated_w=max(status.estimated_mw, 0.0) * 1e6,
+            estimated_w=max(status.estimated_mw * 1e6, *sampled_w, 0.0),
             work_share=leader.power_recorder.work_share,
             steady=status.steady,
             servers=status.servers,
@@ -89,7 +91,7 @@ class Outlooks:
         )
 
     def quote(self, window: api.EventRequest, now: LeaseTime) -> ShareQuote:
-        """It stands for as long as an offer does."""
+        self._leader.arrivals.quoted(now + QUOTE_LIFE_S)
         self._leader.events.hold_offer(WHOLE_SITE, self._leader.view(), now)
         return self._floor(window, now)
 
@@ -117,10 +119,10 @@ class Outlooks:
         admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
         drop_w, limited_by = least_offer(each.offer() for each in admissions)
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
-        # A hold goes on top of what named programmes are owed. An urgent one comes a little later.
+        # A hold goes on top of what the site's buyers are owed. An urgent one comes a little later.
         since, until = unpadded(event)
-        until += timedelta(seconds=QUOTED_S * (event.start <= at))
-        sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._named().most_w(since, until)
+        until += timedelta(seconds=QUOTE_LIFE_S * (event.start <= at))
+        sold_w = 0.0 if window.id.endswith(LIMIT_SUFFIX) else self._sold().most_w(since, until)
         drop_w = max(drop_w - sold_w, 0.0)
         limited_by += f"; other programmes are owed {watts(sold_w)}" * bool(sold_w)
         firm = ShareQuote(float(max(peak_w - drop_w, 0.0)), limited_by, slack_w)
@@ -135,35 +137,41 @@ class Outlooks:
 
     def _fresher_terms(self, firm: bool, now: LeaseTime) -> SiteTerms:
         view, turn = self._leader.view(), next(self._turns) if self._terms else TYPICAL_DEADLINE_S
-        hold_s = min(self._state.fleet.bounds.longest_s or TYPICAL_HOLD_S, TYPICAL_HOLD_S)
+        site, longest_s = view.inventory.site, self._state.fleet.bounds.longest_s
+        hold_s = min(longest_s or TYPICAL_HOLD_S, TYPICAL_HOLD_S)
         for deadline_s in views.OFFER_DEADLINES_S:
             if firm or deadline_s == turn:
                 window = api.EventRequest("", deadline_s, hold_s, limit_mw=1.0)
                 self._floors[deadline_s] = (self.quote if firm else self._floor)(window, now)
         if self._terms is None or turn is None:
             planner = Planner(view, view.now + TYPICAL_DEADLINE_S, [WHOLE_SITE])
-            safe_s = view.inventory.site.timing.self_cap_s(view.ratings)
+            safe_s = site.timing.self_cap_s(view.ratings)
             lead_s, work = self._leader.commitments.lead_s, float(view.units.value.sum())
             work += self._leader.power_recorder.throughput.waiting_work
             self._terms = SiteTerms(
                 [], planner.draw_by_price(PRICES), _safe_w(view), safe_s, lead_s, work
             )
-        return msgspec.structs.replace(self._terms, floors=sorted(self._floors.items()))
+        return msgspec.structs.replace(
+            self._terms,
+            floors=sorted(self._floors.items()),
+            longest_s=longest_s,
+            pace_w_per_s=fall_pace_w_per_s(site) if has_minute_limit(site) else None,
+        )
 
-    def _named(self) -> OtherProgrammes:
+    def _sold(self) -> OtherProgrammes:
         """The drops that the site has sold to others than its fleet."""
         hold = api.EventRequest(HOLD_PREFIX, TYPICAL_DEADLINE_S, TYPICAL_HOLD_S, limit_mw=1.0)
         return OtherProgrammes(hold, self._leader.commitments.events())
 
     def _own_limit(self, now: LeaseTime) -> tuple[float, float] | None:
-        """What is sold to a reserve or a named programme saves the fleet nothing."""
+        """What is sold to a reserve or as a drop saves the fleet nothing."""
         clock, begun = self._leader.clock, self._leader.commitments.begun(now)
         own = [it for it in begun if it.scope == WHOLE_SITE and not it.id.startswith(HOLD_PREFIX)]
         if not (own := [it for it in own if it.slack_w is None]):
             return None
         lowest = min(own, key=lambda it: (it.target_w, it.end))
         event = self._leader.ledger.open_events.get(lowest.id)
-        sold_w = self._named().most_w(event.due, event.end) if event else 0.0
+        sold_w = self._sold().most_w(event.due, event.end) if event else 0.0
         return max(lowest.target_w, 0.0) + sold_w, clock.seconds(lowest.end)
 
 
