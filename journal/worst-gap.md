@@ -45,6 +45,7 @@ With the patch, the expected failures `test_crash_after_the_window.py` and `test
 - After a window the book fills the limit with raises, so a gap on top of them passes it. Ordinary raises would have to leave the worst gap free while any slices last. On `rated` that leaves about a fifth of the limit, by arithmetic.
 - Jobs that end by themselves can be more than 5% of the servers. That is covered only on a site of one server type that is too tall, where nothing is sliced.
 - A site that states `slice_gap_mw` has the beat after a window too, since its target needs the slices until the window's last moment.
+- An upgrade must not sink a booking. Format 5 cannot hold the setting, so an inventory from it must slice as before until a `site apply`. One way is for the site file's reader to fill in the default, and only where it takes a type's slices away, so that a packed site with no value means the old rule.
 - A site change that takes a type's slices away must be refused while a commitment rests on them. That was not tested.
 
 ## Rises that pass the book, and not the limit

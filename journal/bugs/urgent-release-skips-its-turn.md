@@ -14,3 +14,6 @@
 
 **Still open.** If a limit keeps every other job sliced, a job that must be parked is still released whatever gap it leaves. The room also leaves out what clock errors add, which was half of the limit in plan 15.
 Plan 15 passed under eight other seeds, and drains inside a window did not reach the case, so there is no run on which to judge a mend.
+
+Stored plan 274 showed the clocks' part by itself, on one commit between two of these mends. The known ripple was 1,080 W, just under the half of the limit at which shifts begin, and 1,188 W were claimed for clocks that are up to 50 ms out.
+The sum was over the limit of 2,175 W, and power rose by 2,210 W. The plan passes again by chance. The likely mend is to take the clocks' claim off `slices_room_w`, which on such a site leaves less than one slice. It was not tried.
