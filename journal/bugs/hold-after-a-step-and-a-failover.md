@@ -8,7 +8,7 @@
 
 **Fix.** The entry that begins a new era of the calendar now has the step's size, and the ledger adds it up for each open hold. Every controller watches for steps, so a new leader also adds one that its predecessor did not live to log.
 
-**Test.** `test_a_hold_is_kept_on_time_though_its_sites_calendar_steps` in `tests/fleet/test_calendars.py`: with the leader killed at the step, and with both followers restarted before it is killed.
+**Test.** `test_a_hold_is_kept_on_time_though_its_sites_calendar_steps` in `tests/fleet/test_calendars.py`. The cases in which both followers are restarted before the leader is killed fail without the fix. No test reaches a step that was seen before an election and never logged.
 
 **Cost.** Two fields in format 6. While format 5 is in use, only a step that was never logged is inherited.
 
