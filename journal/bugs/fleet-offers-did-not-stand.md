@@ -7,7 +7,7 @@
 | An offer was refused if a site was cut off before it was taken. That is inside the fault budget, and the simulator excused it. | It counted on every site. | The site that gives the most counts at its peak, unless one is silent already. The excuse is gone. |
 | It stood for less than 2 s. | Sites held job starts back for 2 s from a quote that could be 1.5 s old. | They do so for 5 s, which also covers the wait for a lost site. |
 | 203 kW was offered for an hour, and 90% of it was refused for 30 minutes. | A site with `share bound --longest 20m` quoted for 20 minutes. | The offer's `hold_s` is the least of those bounds. |
-| Plan 519852505, seeds 5 and 9: an offer of 6.5 kW was refused with nothing feasible. | A lost site came back from a restore with a gap in its baseline, and that refuses any drop. | For 5 s such a site counts at its peak instead, as it did in the offer. New offers are 0 meanwhile. |
+| Plan 519852505, seeds 5 and 9: an offer of 6.5 kW was refused with nothing feasible. | A lost site came back from a restore with a gap in its baseline, and that refuses any drop. | For 5 s such a site counts at its peak instead, as the one lost site that the offer allowed for. New offers are 0 meanwhile. |
 
 **Tests.** `tests/fleet/test_offers.py`, and the last in `tests/fleet/test_baselines.py`.
 

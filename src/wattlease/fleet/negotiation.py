@@ -134,7 +134,7 @@ class ShareTalks:
         if not bids:
             return Impasse(None, "every site has left the fleet")
         lowest_w, why = least_w(bids.values()), self._limited_by(bids, now)
-        if any(it.name in silent or self._is_silent(it, now) for it in self._contacts()):
+        if any(it.name in silent or self._is_lost(it, now) for it in self._contacts()):
             return Impasse(lowest_w, why)  # That is the one loss which the budget allows.
         kept = {site: _as_held(hold) for site in bids if (hold := self._logged(site, now))}
         lost, offered_w = worst_loss(bids, kept, self.peak_w)
@@ -179,7 +179,7 @@ class ShareTalks:
         ]
 
     def meets(self, choice: Choice, needs_cover: bool, now: LeaseTime) -> bool:
-        """A site that is silent and counts at its peak is the one loss that the budget allows."""
+        """A site that is lost and counts at its peak is the one loss that the budget allows."""
         if needs_cover or not self._budget_is_spent(choice, now):
             return covered_w(self.levels(choice)) <= self.target_w
         return self.total_w(choice) <= self.target_w
@@ -190,12 +190,15 @@ class ShareTalks:
 
     def _budget_is_spent(self, choice: Choice, now: LeaseTime) -> bool:
         return self.waives_cover or any(
-            choice[contact.name] is None and self._is_silent(contact, now)
+            choice[contact.name] is None and self._is_lost(contact, now)
             for contact in self._contacts()
         )
 
-    def _is_silent(self, contact: SiteContact, now: LeaseTime) -> bool:
-        return not contact.in_reach(now) or self._owes_answer(contact.name)
+    def _is_lost(self, contact: SiteContact, now: LeaseTime) -> bool:
+        """For a new event, so is one that has come back, and cannot yet take a share."""
+        is_unfit = not contact.tied or contact.has_less_than(self.stakes[contact.name].unseen_w)
+        is_silent = not contact.in_reach(now) or self._owes_answer(contact.name)
+        return is_silent or (is_unfit and self._is_new)
 
     def _contacts(self) -> list[SiteContact]:
         """A site that was forced out of the fleet has none."""
