@@ -69,7 +69,8 @@ class Takeover:
         silent = np.flatnonzero(~told & snapshot.silent & ~snapshot.allocations.dead)
         ramping = int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum())
         if not told.any():  # The daemons may be stopped next, and only they can bring these back.
-            ramping += self.allocations.parked_servers()
+            unstarted = snapshot.has_job & snapshot.responsive & ~(snapshot.current | held)
+            ramping += self.allocations.parked_servers() + int(unstarted.sum())
         return ControlView(
             controlled=control.counted.names[:MOST_NAMED],
             shadow=int(inventory.shadow.sum()),
