@@ -136,6 +136,32 @@ spec:
   policyName: wattlease-deadline
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
+# To apply the pod's unchanged manifest again would take that time back, for good.
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicy
+metadata: {name: wattlease-deadline-stays}
+spec:
+  failurePolicy: Ignore  # No fault of this policy's may keep a pod from being changed.
+  reinvocationPolicy: Never
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [UPDATE]}
+  matchConditions:
+    - name: goes-back-to-what-it-asked-for
+      expression: >-
+        has(object.spec.activeDeadlineSeconds) && has(oldObject.spec.activeDeadlineSeconds)
+        && string(object.spec.activeDeadlineSeconds) == oldObject.metadata.?annotations[?'wattlease/deadline-s'].orValue('')
+  mutations:
+    - patchType: JSONPatch
+      jsonPatch:
+        expression: "[JSONPatch{op: 'add', path: '/spec/activeDeadlineSeconds', value: oldObject.spec.activeDeadlineSeconds}]"
+---
+apiVersion: admissionregistration.k8s.io/v1beta1
+kind: MutatingAdmissionPolicyBinding
+metadata: {name: wattlease-deadline-stays}
+spec:
+  policyName: wattlease-deadline-stays
+---
 # A deletion that names a shorter period would thaw the pod, so none may while the gate is closed.
 # One of 0 or 1 s asks for no save, and is let through.
 apiVersion: admissionregistration.k8s.io/v1

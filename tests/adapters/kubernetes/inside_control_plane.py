@@ -223,6 +223,17 @@ def test_a_new_pods_own_deadline_is_lengthened_for_caps(rig):
     assert has_bare_deadline(made(60, "--namespace=default"))
 
 
+@pytest.mark.parametrize("how", [(), ("--server-side", "--force-conflicts")])
+def test_a_pod_keeps_its_longer_deadline_when_its_manifest_is_applied_again(rig, how):
+    def applied(own_s, *options):
+        manifest = pod("timed", pod_spec(SLEEP, activeDeadlineSeconds=own_s))
+        made = kubectl("apply", "-f-", "-ojson", *how, *options, given=manifest)
+        return json.loads(made)["spec"]["activeDeadlineSeconds"]
+
+    rig.until(lambda: applied(600, "--dry-run=server") == 2400)
+    assert [applied(600), applied(600), applied(600), applied(100)] == [2400, 2400, 2400, 100]
+
+
 def test_while_the_gate_is_closed_no_cronjob_may_begin_to_replace_a_run(rig):
     cron = "cron", "--image=none", "--schedule=0 0 29 2 *"
     kubectl("create", "cronjob", *cron)
