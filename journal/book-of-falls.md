@@ -33,6 +33,7 @@ A commitment's spill into other halls is read from the curve that its footprint 
 - **Pace the falls that can wait by the last minute alone.** This was built first. The stored plan 61000215 then reached 130%: a cancel of 40% of the limit went just as a glide began. So room is also kept for the next minute's glides.
 - **Keep room for the next minute, and ignore what a glide has just taken.** A cancel then went 10 s into a glide, since its own line sinks more slowly than a glide does. The two are now added.
 - **Leave a gap in the leases for every target's stairs.** A target for the whole site needs every lease, so one that was put off would only be capped by a timer instead. That gap was dropped. It was noticed since it changed one test's run, whose verdict then read `unknown`: beside a silent hall, the upper bound passed the limit by 140 W for one second. That margin was not traced.
+- **Give every step of a standing limit a turn.** The work grows as a cube: 128 steps took 1.2 s of each second, and 16 standing limits may have 512. Only each one's first two steps and its last now take turns. The others glide by themselves, as before.
 
 ## What it costs
 

@@ -6,6 +6,8 @@ from tests.control.power.test_minute_ramp import (
     gentle_site,
 )
 from tests.control.power.test_shared_pace import assert_all_kept
+from wattlease.control.limits import Limit
+from wattlease.control.power.shared_pace import turn_takers
 from wattlease.model import api
 from wattlease.model.standing import StandingLimitRequest
 from wattlease_lab.scenario.schema import JobGroup
@@ -74,6 +76,13 @@ def test_a_gentle_limit_takes_its_turn_beside_another_halls_event():
     answer = live.event("e", 130, hold_s=10, hall="1", drop_mw=0.013)
     assert_all_kept(live, answer)
     assert live.window_mw(answer.due, answer.end, "0").max() <= limit_mw
+
+
+def test_a_long_stair_of_limits_takes_few_turns_and_its_deepest_step_is_among_them():
+    steps = [Limit("feed", n, 0, 99 - n, 100, n, 60 + n, 999, moving=True) for n in range(32)]
+    event = Limit("e", 0, 1, 90, 100, 0, 75.5, 999)
+    limits = sorted([*steps, event], key=lambda x: x.due)
+    assert turn_takers(limits) == [*steps[:2], event, steps[-1]]
 
 
 def test_an_event_is_refused_the_pace_that_a_limit_needs():

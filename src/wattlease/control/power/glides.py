@@ -36,6 +36,7 @@ from wattlease.control.power.shared_pace import (
     lapsing_elsewhere_w,
     next_minute_w,
     take_turns,
+    turn_takers,
 )
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -179,14 +180,14 @@ class Glides:
     ) -> Iterator[tuple[Limit, float]]:
         """Each limit ahead, and how far above its end its scope may be after this step."""
         gentle, groups, lapsing_w = list[OwedFall](), list[list[OwedFall]](), {}
-        spill = self._depths(view).spill
+        spill, in_turn = self._depths(view).spill, {x.identity for x in turn_takers(self.ahead)}
         for limit in self.ahead:
             its = heights[limit.identity]
             left_s = max(limit.due - self._commitments.lead_s - view.now, 0.0)
             lapsing_w[limit.identity] = beside_w = lapsing_elsewhere_w(limit, left_s, view)
             fall_w = spill(limit.scope).at_meter_w(max(its.level_w - its.end_w, 0.0))
             fall = OwedFall(limit, fall_w + beside_w, left_s)
-            if is_steep(limit, view):
+            if is_steep(limit, view) or limit.identity not in in_turn:
                 groups.append([fall])
             else:
                 gentle.append(fall)

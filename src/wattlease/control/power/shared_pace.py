@@ -58,6 +58,18 @@ def _overlap(one: Limit, other: Limit) -> bool:
     return any(a.scope in (b.scope, b.outer, WHOLE_SITE) for a, b in ((one, other), (other, one)))
 
 
+def turn_takers(limits: list[Limit]) -> list[Limit]:
+    """These, first due first, less the steps between a standing limit's first two and its last.
+
+    Each standing limit may have 32 steps to come, and the work of taking turns grows as a cube.
+    """
+    steps: dict[str, list[Limit]] = {}
+    for limit in (x for x in limits if x.moving):
+        steps.setdefault(limit.id, []).append(limit)
+    between = {x.identity for its in steps.values() for x in its[2:-1]}
+    return [x for x in limits if x.identity not in between]
+
+
 def at_the_meter_w(falls: Iterable[OwedFall]) -> float:
     """What these falls add up to. A rack's counts toward its hall's, and a hall's the site's."""
     deepest_w: dict[tuple[int, int], float] = {}
@@ -205,7 +217,7 @@ class SparePace:
     @cached_property
     def _near(self) -> list[Limit]:
         horizon = self._view.now + most_w(self._view, WHOLE_SITE) / self._pace_w
-        return [*takewhile(lambda x: x.due < horizon, self._promised)]
+        return turn_takers([*takewhile(lambda x: x.due < horizon, self._promised)])
 
     @cached_property
     def _falls(self) -> list[OwedFall]:

@@ -46,6 +46,7 @@ class FallWindow:
     def follow(self, view: SiteSnapshot, bound_w: Floats) -> None:
         """`bound_w` is each server's draw, once the orders that it has been given have landed."""
         allocations, self._view, self._is_awaited = view.allocations, view, False
+        self._let_go[~(allocations.leaving | allocations.stopping)] = 0  # A move may be given up.
         going = allocations.leaving | (allocations.stopping & (self._let_go == allocations.token))
         busy_w = excess(bound_w - view.inventory.idle_w)
         self._level_w = float((bound_w - busy_w * going).sum(dtype=float))
