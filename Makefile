@@ -15,9 +15,9 @@ TRY_NATIVE = rm -rf $(VENV)/native && mkdir $(VENV)/native && cp $(NATIVE) $(VEN
 	|| $(if $(NATIVE_REQUIRED),{ cat $(VENV)/native.log; false; },echo "Going on without the optional native module. $(VENV)/native.log says why.")
 
 # The tests run side by side, so numpy's own threads would only take their cores.
-test test-lowest test-all test-kubernetes test-known: export OPENBLAS_NUM_THREADS = 1
+test test-lowest test-all test-kubernetes: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo test test-lowest test-all test-kubernetes test-known fuzz-native lint lint-rules lint-format lint-types lint-imports clean
+.PHONY: demo test test-lowest test-all test-kubernetes fuzz-native lint lint-rules lint-format lint-types lint-imports clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
@@ -36,10 +36,6 @@ test-all: $(VENV)/installed-all
 
 test-kubernetes: $(VENV)/installed-all .venv/kubernetes/installed
 	$(BIN)/pytest -qs tests/adapters/kubernetes/test_control_plane.py tests/adapters/kubernetes/real_clusters.py $(ARGS)
-
-test-known: CORES_PER_WORKER = 2
-test-known: $(VENV)/installed-all
-	PATH=$(abspath $(BIN)):$$PATH $(BIN)/$(PYTEST) tests/known/real_faults.py
 
 fuzz-native: $(VENV)/installed-test
 	mkdir -p out/fuzz

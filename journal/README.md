@@ -49,6 +49,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [slurmctld-lends](slurmctld-lends.md): with every adapter dead, slurmctld has the time lent.
 - [thirteen-months](thirteen-months.md): what the ledger forgets, and when.
 - [excuses](excuses.md): a miss needs a cause, and features must meet.
+- [book-of-falls](book-of-falls.md): one book of falls.
+- [worst-gap](worst-gap.md): keeping the ramp limit through the worst gap.
 
 ## The whole
 
