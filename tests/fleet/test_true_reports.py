@@ -32,6 +32,17 @@ def test_a_sites_own_drop_and_its_share_add_up(first, programme):
     assert claimed_mw(fleet, "e") == pytest.approx(given_mw - 0.015, rel=0.05)
 
 
+def test_a_sites_statement_does_not_put_its_share_among_its_plain_events():
+    fleet = LiveFleet((1,))
+    answer = fleet.accepted(drop_mw=0.01, deadline_s=3)
+    fleet.ask(fleet.request("own", 3, drop_mw=0.01), site=0)
+    fleet.wait(5)
+    terms = fleet.ask(api.GetStatement(f"{answer.due:%Y-%m}", terms=True), site=0).terms
+    assert [it.id for it in terms if it.programme is None] == ["own"]
+    assert {it.programme for it in terms} == {None, "fleet:"}
+    assert [it.parts[0].drop_mw for it in terms] == pytest.approx([0.01] * len(terms), rel=0.05)
+
+
 def test_a_share_still_adds_up_after_its_site_is_restored():
     fleet = LiveFleet((1, 20))
     own = fleet.request("own", hold_s=150, drop_mw=0.015, programme="local")
