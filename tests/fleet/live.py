@@ -17,26 +17,38 @@ SERVERS = 10
 LOAD_MW, PEAK_MW = SERVERS * 6500 / 1e6, SERVERS * 7400 / 1e6
 
 
-def site(weight, servers, byte_scale=1e-12, **more):
+def site(weight, servers, mw_per_min=None, byte_scale=1e-12, idle=0, **more):
     return Scenario(
         name="site",
         seed=1,
         duration_s=1,
         server_types=(ServerGroup("gpu", servers, idle_w=1150, min_cap_w=4650, peak_w=7400),),
-        site=SiteLayout(halls=1, controllers=3, stores=3, ramp_mw_per_s=0.1, byte_scale=byte_scale),
+        site=SiteLayout(
+            halls=1,
+            controllers=3,
+            stores=3,
+            ramp_mw_per_s=0.1,
+            ramp_mw_per_min=mw_per_min,
+            byte_scale=byte_scale,
+        ),
         workloads=(JobProfile("work", "gpu", 6500, slowdown=0.5),),
-        jobs=(JobGroup("work", servers, weight=weight, **more),),
+        jobs=(JobGroup("work", servers - idle, weight=weight, **more),),
     )
 
 
 class LiveFleet:
     def __init__(
-        self, weights=(1, 1, 1), parts=PRODUCTION, replica=FleetReplica, sizes=None, **more
+        self,
+        weights=(1, 1, 1),
+        parts=PRODUCTION,
+        replica=FleetReplica,
+        sizes=None,
+        mw_per_min=None,
+        **more,
     ):
         sizes = sizes or [SERVERS] * len(weights)
-        sites = tuple(
-            ScenarioSite(site(*each, **more), 80) for each in zip(weights, sizes, strict=True)
-        )
+        terms = zip(weights, sizes, mw_per_min or [None] * len(weights), strict=True)
+        sites = tuple(ScenarioSite(site(*each, **more), 80) for each in terms)
         plan = FleetPlan(FleetScenario("test", 1, 1, sites))
         self.run = run = FleetRun(plan, parts, replica=replica)
         self.world, self.fleet, self.sites = run.world, run.fleet, run.sites
@@ -78,6 +90,15 @@ class LiveFleet:
         answer = self.event(*given, **terms)
         assert answer.result == "accepted", answer.reason
         return answer
+
+    def deepest_mw(self, **terms):
+        """The largest drop that previews accept. An offer is less, since it allows for a loss."""
+        low_mw, high_mw = 0.0, self.ask(api.GetStatus()).baseline_mw
+        while high_mw - low_mw > 2e-4:
+            drop_mw = (low_mw + high_mw) / 2
+            fits = self.ask(api.PreviewEvent(self.request(drop_mw=drop_mw, **terms).event)).accepted
+            low_mw, high_mw = (drop_mw, high_mw) if fits else (low_mw, drop_mw)
+        return low_mw * 0.995
 
     def limits_mw(self, name="e"):
         return [share.limit_mw for share in self.ask(api.GetSplit(name))]

@@ -54,7 +54,8 @@ class JobDesk:
         self.evacuation = Evacuation(allocations, commitments, agendas, copies, decisions)
         found_off = self.instances.switched_off
         self.sleep = SleepManager(*site, grants, agendas, ramp, decisions, outbox, found_off)
-        shown = self.instances, self.checkpoints, seen, self.placement.held_by, probed
+        waits = self.placement.held_by, self.evacuation.drain_waits_for
+        shown = self.instances, self.checkpoints, seen, *waits, probed
         self.requests = JobRequestHandler(
             inventory, ledger, allocations, grants, copies, commitments, agendas, rng, *shown
         )
@@ -96,6 +97,7 @@ class JobDesk:
             case tasks.LacksRoom():
                 self.checkpoints.lacks_room(server, reply, now)
             case tasks.WantsSave():
+                self.instances.finished_early(server, reply.token)
                 self.checkpoints.wants_save(server, reply.token, now)
             case tasks.Failed():
                 self.instances.failures.hear(server, reply, now)

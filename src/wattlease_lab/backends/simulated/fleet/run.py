@@ -9,18 +9,20 @@ from msgspec.structs import replace
 from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
 from wattlease_lab.backends.simulated import allowances, healing, windows
+from wattlease_lab.backends.simulated.claims import windows_of
 from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
-from wattlease_lab.backends.simulated.fleet import baselines
+from wattlease_lab.backends.simulated.fleet import baselines, minute_ramps
 from wattlease_lab.backends.simulated.fleet.controllers import SimFleet
 from wattlease_lab.backends.simulated.fleet.faults import FleetFaults, FleetMishaps
 from wattlease_lab.backends.simulated.fleet.offers import overtaken
 from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, UpsetKind
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
+from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import COUNTED_APART, check_beliefs
 from wattlease_lab.backends.simulated.overruns import outages_by_target
@@ -209,7 +211,9 @@ class FleetRun:
         """Its record gains the fleet's requests, since any of those may have held it down."""
         asked = (x for x in self.record.lines(EventSent) if x.site is None)
         record = DrillRecord(record.meter, [*asked, *record.history])
-        for each in check_beliefs(SimPlan(cluster.genesis.scenario, "budget"), record, cluster, []):
+        beliefs = check_beliefs(SimPlan(cluster.genesis.scenario, "budget"), record, cluster, [])
+        own_moves = {hold for hold, is_own in self.fleet.own_moves.items() if is_own}
+        for each in (*beliefs, *minute_ramps.check(cluster, record, own_moves)):
             yield replace(each, message=f"{cluster.site.name}: {each.message}")
 
     def _is_misjudged(self, finding: Finding) -> bool:
@@ -230,7 +234,11 @@ class FleetRun:
 
     def _with_first_beats(self, findings: list[Finding], terms: CheckTerms) -> list[Finding]:
         """A rise that only the pulses of a fresh gap in the slices explain is counted apart."""
-        gaps = (tuple(cluster.gap_watch.gaps) for cluster in self.sites)
+        holds = list(windows_of(self._grid.commitments))
+        for own in (x for x in self.record.lines(EventSent) if x.site is not None):
+            due_s = own.start_s + own.deadline_s
+            holds.append(AskedHold(own.t_s, due_s, due_s + own.hold_s))
+        gaps = (cluster.gap_watch.in_windows(holds) for cluster in self.sites)
         sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
         steep = any(each.rule == "ramp" for each in findings)
         if not steep or any(ramp.check(self.record, replace(terms, sites=sites))):
@@ -241,7 +249,7 @@ class FleetRun:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""
         if not self._careful:
             return ""
-        voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record, self.fleet))
+        voided = tuple(f"{name}: " for name in overtaken(self._plan, self.record))
         if finding.rule == "offer" and finding.message.startswith(voided):
             return "another commitment or a fault came between"
         upsets, commitments = self._upsets, self._grid.commitments
