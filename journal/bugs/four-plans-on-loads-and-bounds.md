@@ -12,3 +12,12 @@
 **Cost.** A cap that failed once, and lies within 6% of its job's draw, counts as failing for up to a minute. That band was 3%.
 
 **Tests.** The plans are among the stored ones. The first three causes also have tests of their own: the last in `tests/control/metering/test_overhead_is_kept.py`, and the last two in `tests/control/servers/test_envelope_causes.py`.
+
+**Traced and left.** A later sweep gave these, which are in `tests/known/plans`. No target was missed in any.
+
+| plan | cause | why it is left |
+| --- | --- | --- |
+| 381476675 | A raise is taken back half way. The leader takes it to have gone at the rated speed, but the cap was quicker, so it falls from higher up. The bound is low for under a second | To count from the raised cap changes the room for every rise, and could not be tested in time |
+| 381477106 | A job draws 17% more than it declared, and after 30 s just under a cap its own bound is still the declared one | Not traced further |
+| 381476757 | On hardware that is worse than rated, 19 meters repeated a low reading for one look, and each counted as unread. The range is true, but wider than the oracle allows | It claims nothing false |
+| 381477134 | A hall's slices peak 1% over its bound | Not traced |

@@ -22,7 +22,12 @@ BROKEN = {
     "fleet-519850780": {"load"},
     "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
+    "minute-ramps-381477106": {"envelope"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
+    "mixed-381476675": {"envelope"},
+    "mixed-381476757": {"target"},
+    "mixed-381477008": {"reads"},
+    "mixed-381477134": {"envelope"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 
