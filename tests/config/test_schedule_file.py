@@ -95,6 +95,7 @@ def test_a_column_that_could_change_a_rows_meaning_is_not_ignored(heading):
     [
         (f"{SPAN},6,000,", "quote a number"),
         (f"{SPAN},6,000", "quote a number"),
+        (f"{SPAN},6,000.5 kW", "quote a number"),
         ("2030-07-21 5:00 PM,5:30,6,", "AM or PM"),
         ("2030-07-21 2:00,4:00 PM,6,", "AM or PM"),
         ("2030-07-21 12:30,1:00,6,", "give its date"),
@@ -116,3 +117,9 @@ def test_a_midnight_below_its_own_days_last_row_is_refused():
     assert first.end - first.start == timedelta(hours=7)
     first, _ = read("\n".join(["start,limit_mw", *sorted(days("00:00"), reverse=True)]))
     assert first.end - first.start == timedelta(hours=24)
+
+
+@pytest.mark.parametrize("cells", ["30,1", "30,4711", "30.0,120"])
+def test_a_number_in_an_ignored_column_is_no_part_of_the_amount(cells):
+    [interval] = read(f"start,end,limit_mw,reason\n{SPAN},{cells}\n")
+    assert interval.limit_mw == 30

@@ -39,7 +39,7 @@ _TELLING_WORDS = (
 """A column with one of these in its heading may change what a row means, so it is not ignored."""
 _TELLING = re.compile(f"(?:{'|'.join(_TELLING_WORDS)}){{1,3}}", re.IGNORECASE)
 """They may be run together, as in `ENDDATE`."""
-_NOTES = re.compile(r"(note|comment|remark)s?", re.IGNORECASE)
+_THOUSANDS = re.compile(r"\d{3}(\.\d+)? ?([kMG]?W)?")
 _SUFFIXES = {"": "", "w": "W", "kw": "kW", "mw": "MW", "gw": "GW", "utc": "UTC"}
 _NUMBER = re.compile(r"(?P<number>\d[\d.,]*([eE][-+]?\d\d?)?)\s*(?P<unit>[a-zA-Z]*)")
 
@@ -122,8 +122,10 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
                 x.column in _AMOUNTS and _NUMBER.fullmatch(cell) for x, cell in given.items()
             )
             if any(cells) and cells != header and not is_title:
-                if any(cells[headed:]) or (delimiter == "," and _is_split(cells, header)):
+                if any(cells[headed:]):
                     raise ValueError("a cell has no heading: quote a number that holds a comma")
+                if delimiter == "," and _is_split(cells, header):
+                    raise ValueError("quote a number that holds a comma, or write 6 as 6.0")
                 rows.append(_SheetRow(line, *_times(given, zone), _amounts_mw(given, marks)))
                 if has_ends and rows[-1].asks and rows[-1].end is None:
                     raise ValueError("nothing says when this row ends: its end is empty")
@@ -135,13 +137,15 @@ def _read_rows(path: Path, text: str, zone: tzinfo | None) -> list[_SheetRow]:
 
 
 def _is_split(cells: list[str], header: list[str]) -> bool:
-    """Whether an amount such as `6,000` has made the row long, or has spilt into its notes."""
-    columns = zip(_headings(header), [*header[1:], ""], pairwise(cells), strict=False)
-    return any(
-        len(cells) > len(header) or _NOTES.fullmatch(beside)
-        for heading, beside, pair in columns
-        if heading and heading.column in _AMOUNTS and all(map(str.isdigit, pair))
-    )
+    """Whether an amount such as `6,000` has made the row long, or spilt into an ignored column."""
+    for (heading, beside), (cell, next_cell) in zip(
+        pairwise([*_headings(header), None]), pairwise(cells), strict=False
+    ):
+        if heading and heading.column in _AMOUNTS and cell.isdigit():
+            is_long = len(cells) > len(header) and next_cell.isdigit()
+            if is_long or (beside is None and len(cell) <= 3 and _THOUSANDS.fullmatch(next_cell)):
+                return True
+    return False
 
 
 def _check_midnights(path: Path, rows: list[_SheetRow]) -> None:
