@@ -90,3 +90,13 @@ def test_a_zone_that_was_set_wrongly_is_pointed_out(tmp_path):
 @pytest.mark.parametrize("jobs_mw", [0.0, 0.02, 0.2])
 def test_a_sound_file_is_not_refused_where_other_load_hides_the_jobs(tmp_path, jobs_mw):
     assert september(tmp_path, OSLO, jobs_mw).notes == []
+
+
+def test_a_sites_own_contract_does_not_pay_for_its_share_of_a_fleets_event(tmp_path):
+    lowered = at("2026-10-28T11:00+01:00"), at("2026-10-28T11:15+01:00")
+    meter = meter_file(tmp_path, lambda instant: load_mw(instant) - 2 * (instant in lowered))
+    state = october()
+    state.events["fleet:e"] = event("fleet:e", "2026-10-28T11:00+01:00", 30, limit_mw=32)
+    assert settled(state, meter).due == settled(october(), meter).due
+    [run] = settled(state, meter, replace(CONTRACT, programme="fleet:")).runs
+    assert run.intervals[0].owed_mwh == pytest.approx(0.5)

@@ -9,6 +9,7 @@ from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
 from wattlease.ledger.figures import counted_from_w, figures_of
 from wattlease.ledger.points import points_of
+from wattlease.ledger.programmes import adds_up, sold_w
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
 from wattlease.ledger.standing_views import stated_limits
@@ -25,6 +26,7 @@ from wattlease.model.chronicle import (
     Statement,
     month_span,
 )
+from wattlease.model.shares import HOLD_PREFIX
 from wattlease.model.views import OFFER_DEADLINES_S
 
 LONGEST_DEADLINE = timedelta(days=1)
@@ -160,7 +162,7 @@ def _stated_terms(event: EventRecord, buyers: set[str]) -> StatedTerms:
             for terms in every.views(range(len(every)))
             if terms.since and terms.until
         ],
-        programme=request.programme or None,
+        programme=HOLD_PREFIX if request.id.startswith(HOLD_PREFIX) else request.programme or None,
         reserve=event.reserve,
         hall=request.hall,
         baseline_mw=None if request.hall else request.baseline_mw,
@@ -185,6 +187,8 @@ def _fired(event: EventRecord) -> list[AskedPart]:
 def _asked(
     event: EventRecord, request: api.EventRequest, since: datetime, until: datetime
 ) -> AskedPart:
+    if request.limit_mw and adds_up(request):
+        return AskedPart(since, until, sold_w(event) / 1e6)
     if request.hall and request.limit_mw:
         return AskedPart(since, until, max(counted_from_w(event) / 1e6 - request.limit_mw, 0.0))
     return AskedPart(since, until, request.drop_mw, request.limit_mw)
