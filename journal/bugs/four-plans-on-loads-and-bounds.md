@@ -21,3 +21,5 @@
 | 381477106 | A job draws 17% more than it declared, and after 30 s just under a cap its own bound is still the declared one | Not traced further |
 | 381476757 | On hardware that is worse than rated, 19 meters repeated a low reading for one look, and each counted as unread. The range is true, but wider than the oracle allows | It claims nothing false |
 | 381477134 | A hall's slices peak 1% over its bound | Not traced |
+
+The fleet's plan 519850780 was the oracle's fault too. It dated a baseline by the present calendar, which had stepped since, and so missed a job's end. It now keeps the calendar's offset from when the scope was free.

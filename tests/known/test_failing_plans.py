@@ -19,7 +19,6 @@ from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
-    "fleet-519850780": {"load"},
     "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
     "minute-ramps-381477106": {"envelope"},

@@ -59,6 +59,8 @@ class LoadOracle:
         self._placed: dict[tuple[int, int], float] = {}
         """By server and job: when a leader last had it there."""
         self._seen_s = self._checked_s = -np.inf
+        self._zeros_s: dict[int, float] = {}
+        """By scope: the calendar's offset while it was last free. It may have stepped since."""
         self._times_s: list[float] = []
         self._samples: list[MeterSample] = []
         self._idle_w: Floats | None = None
@@ -106,15 +108,17 @@ class LoadOracle:
     ) -> Iterator[str]:
         history, inventory, at_s = leader.history, snapshot.inventory, snapshot.calendar_s
         periods, baseline_w = history.baseline_periods(scope), history.baseline_w(scope)
+        if history.is_free[scope] or scope not in self._zeros_s:
+            self._zeros_s[scope] = at_s - self._seen_s
         age_s = at_s - periods[0].since.timestamp() if periods else 0.0
         if baseline_w is None or age_s <= FRESH_S:
             return
-        inside, since_s = inventory.within(scope), self._seen_s - age_s
+        edges = [edge for period in periods for edge in (period.since, period.until)]
+        edges_s = [edge.timestamp() - self._zeros_s[scope] for edge in edges]
+        inside, since_s = inventory.within(scope), edges_s[0]
         ranks = [
             x for x in self._ranks.values() if inside[x.server] and x.last_s > since_s - NEWS_S
         ]
-        edges = [edge for period in periods for edge in (period.since, period.until)]
-        edges_s = [self._seen_s - (at_s - edge.timestamp()) for edge in edges]
         # A baseline is what the meter read, so its checkpoints and its swings stay in it.
         jobs_w = sum(x.mean_w(edges_s) for x in ranks)
         rest_w = inventory.total(inventory.idle_w, scope) + beyond_w
