@@ -347,6 +347,23 @@ def test_with_every_adapter_dead_slurmctld_has_a_job_lent_the_events_that_it_mee
     assert 60 * note.lent_min <= time.time() - world.cluster.windows[0][0] + 62
 
 
+def test_so_is_each_component_of_a_heterogeneous_job(yard):
+    slurm = RealSlurm(yard.results, ["g1", "g2"], with_prolog(yard.results))
+    world = OnRealSlurm()
+    slurm.submit("sleep 900", "--time=1", ":", "--exclusive", "--time=1")
+    eventually(lambda: world.run() or len(world.cluster.live) == 2, 60)
+    world.cluster.book(30, 1800)
+    eventually(lambda: world.run() or "wattlease-events" in str(world.slurm.node_comments()))
+    before_min = max(job.limit_min for job in world.slurm.placed())
+
+    def are_lent():
+        time.sleep(1)
+        return [job.limit_min > before_min for job in world.slurm.placed()] == [True, True]
+
+    eventually(are_lent, 240)
+    assert all(note_of(job).limit_min == job.limit_min for job in world.slurm.placed())
+
+
 def test_a_job_whose_srun_kills_stragglers_is_not_slowed(yard):
     slurm = RealSlurm(yard.results, ["g1", "g2"])
     jobs = [slurm.submit(f"srun --wait={wait_s} sleep 900", "--ntasks=2") for wait_s in (30, 0)]

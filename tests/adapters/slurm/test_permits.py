@@ -112,3 +112,15 @@ def test_a_granted_job_whose_limit_slurm_will_not_raise_is_asked_for_at_full_spe
     world.cluster.grants = 1
     world.run(10)
     assert world.running() == ["1"]
+
+
+def test_a_job_that_is_refused_does_not_put_its_neighbours_at_full_speed(world):
+    world.slurm.add(2, "g1", exclusive=False)
+    world.run(2)
+    world.cluster.begin_event(600)
+    world.run()
+    before = [view.id for view in world.cluster.live]
+    world.slurm.scripts["1"] = "srun --wait=60 train"
+    world.slurm.add(1, "g1", state="CONFIGURING", exclusive=False)
+    world.run(5)
+    assert world.running() == ["2"] and [view.id for view in world.cluster.live] == before != []

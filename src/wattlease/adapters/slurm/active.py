@@ -27,6 +27,13 @@ from wattlease.runner.slurm import PREFIX
 POLICY_S = 60.0
 
 
+def _with_refused_aside(view: SlurmView) -> SlurmView:
+    """A job that the prolog keeps waiting has nodes, but must change nothing for those that run."""
+    jobs = [job for job in view.jobs if not is_kept_waiting(job, view.now)]
+    refused = [job for job in view.jobs if is_kept_waiting(job, view.now)]
+    return replace(view, jobs=jobs, waiting=view.waiting + refused)
+
+
 class ActiveAdapter:
     def __init__(
         self,
@@ -79,12 +86,12 @@ class ActiveAdapter:
             self._policy = now, slurm.policy()
         placed = slurm.placed()
         ending = [job for job in placed if job.ending]
-        waiting = [job for job in placed if is_kept_waiting(job, now)]
-        jobs = [job for job in placed if not (job.ending or is_kept_waiting(job, now))]
+        jobs = [job for job in placed if not job.ending]
         steps, reservations = slurm.steps(), slurm.reservations()
         self._stragglers.begin_pass(now)
         known = self._events, self._stragglers.are_killed_by
-        return SlurmView(now, jobs, steps, reservations, self._policy[1], ending, waiting, *known)
+        view = SlurmView(now, jobs, steps, reservations, self._policy[1], ending, [], *known)
+        return _with_refused_aside(view)
 
     def _follow(self, view: SlurmView) -> None:
         now, trying, ours = view.now, self._faults.trying, view.on(self._site.index_of.keys())
@@ -104,7 +111,7 @@ class ActiveAdapter:
             with trying("hold_starts", now):
                 holds = self._starts.hold(needed, view)
             with trying("permit_starts", now):
-                view = view.after(self._permits.give(view, ours, needed.spans))
+                view = _with_refused_aside(view.after(self._permits.give(view, ours, needed.spans)))
         ours = view.on(self._site.index_of.keys())
         with trying("read_status", now):
             # A second wait for a cluster that does not answer would cost us the seat.
@@ -143,7 +150,6 @@ class ActiveAdapter:
     def _register(self, view: SlurmView, ours: list[QueueEntry]) -> None:
         """No promise may count on slowing a job until Slurm has been seen to take a loan for it."""
         starts, untried = self._starts, self._limits.untried(view, ours)
-        untried |= {job.id for job in ours if is_kept_waiting(job, view.now)}
         spared = self._limits.spared(view)
         unread = [job for job in ours if self._stragglers.is_unread(job) and job.id not in spared]
         untried |= view.with_components(unread)
