@@ -102,6 +102,11 @@ class ShareKeeper:
             held = list(self._ledger.unended_holds(contact.name, self._clock.seconds(now)))
         return [event for event in held if not self.wanted(event, contact.name, now)]
 
+    def is_withdrawn(self, event: str, contact: SiteContact) -> bool:
+        """Whether the site's operator has taken it out of this log's event of that id."""
+        share, history = contact.shares.get(event), self._ledger.state.history
+        return bool(share and share.withdrawn and (share.history or history) >= history)
+
     def is_from_lost_log(self, event: str, contact: SiteContact) -> bool:
         """Whether the site has holds for that id which an earlier log of this fleet made.
 
@@ -115,8 +120,11 @@ class ShareKeeper:
             (event, contact.name),
             tuple(it.request for it in self.wanted(event, contact.name, now)),
         )
-        if key not in self._sent or self._sent[key].holds != holds:
-            promised = tuple(hold.id for hold in self.needed(event, contact.name, now))
+        promised = tuple(hold.id for hold in self.needed(event, contact.name, now))
+        if (sent := self._sent.get(key)) is None or (sent.holds, sent.promised) != (
+            holds,
+            promised,
+        ):
             self._sent[key] = api.SetShare(
                 self._sites.fleet, contact.name, event, self.next_version(), holds, promised
             )

@@ -139,6 +139,10 @@ class Evacuation:
             if not queue.has_room(job):
                 self._drains_wait[job.number] = "its turn at the stores"
             elif (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None:
+                servers = self.allocations.servers_of[job.number]
+                if not self.agendas.ramp.book.lets_go(servers, job.token):
+                    self._drains_wait[job.number] = "room in the minute's ramp"
+                    break
                 queue.send(job, "moved", hall)
                 if capacity.has_judged_enough:
                     break

@@ -54,6 +54,8 @@ class GrantedRises(NamedTuple):
     capped: Ints
     """The servers whose caps must fall to `capped_w` before their jobs save."""
     capped_w: Floats
+    late: Ints
+    """The silent servers from which their pauses are to be withheld."""
 
 
 class RampDesk:
@@ -101,6 +103,7 @@ class RampDesk:
         raises = wanted.raises[wanted.raises.cap_w <= ceiling_w[wanted.raises.servers]]
         capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
         self._note_wanted(snapshot, raises, capped)
+        raises = self.slices.resumable(raises, snapshot, wanted)
         self.book.withdraw(Cause.RAISE)
         self._refused_w = np.zeros(0)
         busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
@@ -114,7 +117,8 @@ class RampDesk:
             granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
         if not self.capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
-        return GrantedRises(granted, shifts, capped, ceiling_w[capped])
+        late = self.slices.late_pauses(snapshot, ripple, wanted)
+        return GrantedRises(granted, shifts, capped, ceiling_w[capped], late)
 
     def next_round_at(self, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
         """The next round comes before it is due, if the raises that wait will have room earlier."""
@@ -248,7 +252,8 @@ class RampDesk:
         at = releases.raises.servers
         priority = Priority.FILLS_GAP if queue.fills_gap else Priority.ORDINARY
         if (promised := wanted.first[at] & ~snapshot.run[at]).any():
-            releases, priority = releases.only(promised), max(priority, Priority.PROMISED)
+            releases = releases.urgent(promised, ripple.hedged_w)
+            priority = max(priority, Priority.PROMISED)
         raises = releases.raises
         if not len(raises.servers):
             return raises

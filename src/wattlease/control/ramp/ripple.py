@@ -17,6 +17,8 @@ from wattlease.control.groups import Groups
 from wattlease.control.plan.doubts import (
     doubts_w,
     hedge_w,
+    last_seen_w,
+    likely_ripple_w,
     ripple_of_w,
     unmeasured_pulses,
     unmeasured_ripple_w,
@@ -84,6 +86,44 @@ class SiteRipple:
         return hedge_w(self._snapshot, self._doubts_w)
 
     @cached_property
+    def last_seen_w(self) -> Floats:
+        """The part of the hedge that is most likely there."""
+        return last_seen_w(self._snapshot)
+
+    @cached_property
+    def likely_w(self) -> Floats:
+        return likely_ripple_w(self._snapshot, self._run, self.known_w)
+
+    @property
+    def hedged_w(self) -> Floats:
+        """The ripple that releases keep even."""
+        return self.likely_w + self.unsure_w
+
+    @property
+    def unsure_w(self) -> Floats:
+        """The rest of the hedge. The truth lies that far to one side or the other."""
+        return self.hedge_w - self.last_seen_w
+
+    @cached_property
+    def unanswering_w(self) -> float:
+        """The ripple that silent servers' slices would make if all other slices ended."""
+        snapshot = self._snapshot
+        slicing = snapshot.silent & snapshot.draws.sliced & ~snapshot.top_run
+        own_w = ripple_of_w(snapshot, slicing, snapshot.inventory.min_cap_w)
+        return float(np.ptp(own_w + self.last_seen_w))
+
+    @cached_property
+    def late_w(self) -> Floats:
+        """By slot: what silent servers would add by taking the pauses that they have missed."""
+        return ripple_of_w(self._snapshot, self.late, self._snapshot.inventory.min_cap_w)
+
+    @cached_property
+    def late(self) -> Mask:
+        snapshot = self._snapshot
+        unsent = snapshot.envelope.server_table.pause_withheld
+        return self.slicing & snapshot.silent & snapshot.running & ~unsent
+
+    @cached_property
     def _doubts_w(self) -> list[Floats]:
         return doubts_w(self._snapshot, self._run)
 
@@ -117,9 +157,13 @@ class SiteRipple:
         resumed[one.servers] = ~snapshot.run[one.servers]
         ended_w = ripple_of_w(snapshot, resumed, snapshot.cap_w)
         added_w = rise_w - ended_w - unmeasured_ripple_w(snapshot, resumed)
-        rises_w = np.max([_steepest_w(x, x + added_w, snapshot) for x in shapes_w], axis=0)
-        slot = int(snapshot.calendar_s / SLOT_S) % SLOTS
-        return bool(rises_w[slot] <= max(self._room_w, needed * _best_w(rises_w)))
+        by_shape_w = np.array([_steepest_w(x, x + added_w, snapshot) for x in shapes_w])
+        rises_w = by_shape_w.max(axis=0)
+        if needed and rises_w.min() > ramp_limit.largest_step_w(snapshot.inventory.site):
+            # No moment is safe under the worst shape, which must not decide for all the others.
+            rises_w = by_shape_w.mean(axis=0)
+            return bool(rises_w[_slot_of(snapshot)] <= _best_w(rises_w))
+        return bool(rises_w[_slot_of(snapshot)] <= max(self._room_w, needed * _best_w(rises_w)))
 
     def fit_at_no_moment(self, steps_w: Floats) -> Mask:
         if steps_w.max(initial=0) + np.ptp(self.shapes_w) <= self._room_w:
@@ -227,6 +271,10 @@ def _self_slicing(snapshot: SiteSnapshot, servers: Mask) -> Ints:
 
 def _pulses_w(snapshot: SiteSnapshot, at: Ints) -> float:
     return float((snapshot.draws.high_w[at] - snapshot.draws.rest_w[at]).sum())
+
+
+def _slot_of(snapshot: SiteSnapshot) -> int:
+    return int(snapshot.calendar_s / SLOT_S) % SLOTS
 
 
 def _best_w(rises_w: Floats) -> float:

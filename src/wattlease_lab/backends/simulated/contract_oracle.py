@@ -117,12 +117,12 @@ class ContractOracle:
         buyers = self._buyers
         promises = [_promise_of(x) for x in buyers.sales if x.answer.result == "accepted"]
         promises += (each for schedule in buyers.schedules for each in self._promises_of(schedule))
+        stacked_mw = {sale.answer.id: sale.answer.stacked_mw for sale in buyers.sales}
         for each in promises:
             if each.drop_mw:
                 times_s = each.asked_s, each.from_s, each.to_s
-                yield OwedDrop(
-                    each.name, each.programme, buyers.contracts.hall, *times_s, each.drop_mw
-                )
+                mw = each.drop_mw, stacked_mw.get(each.name)
+                yield OwedDrop(each.name, each.programme, buyers.contracts.hall, *times_s, *mw)
 
     def _check_sale(
         self, sale: Sale, promise: _Promise, claims: list[AskedHold]
@@ -157,6 +157,9 @@ class ContractOracle:
         free_s = min(at_s, *(max(x.asked_s, x.due_s - LEAD_S) for x in claims))
         t_s, true_w = self._racks.between(rack, free_s - BASELINE_S, sale.answered_s)
         least_mw, most_mw = true_w[t_s > at_s - BASELINE_S].min() / 1e6, true_w.max() / 1e6
+        if free_s < at_s:
+            span_s = free_s - BASELINE_S, sale.answered_s
+            most_mw = self._racks.most_with_new_jobs_w(rack, *span_s) / 1e6
         low_mw, high_mw = answer.baseline_range_mw or (answer.baseline_mw,) * 2
         if low_mw > most_mw * (1 + RACK_ERROR) or high_mw < least_mw * (1 - RACK_ERROR):
             truth = f"it drew from {least_mw:.4g} to {most_mw:.4g} MW"
