@@ -45,6 +45,29 @@ def test_a_cancel_leaves_the_pace_to_a_glide_that_is_about_to_begin():
     assert largest_change_mw(live) <= LIMIT_MW
 
 
+def test_a_cancel_waits_no_longer_than_its_time_limit_on_which_a_booking_may_count():
+    live = LiveSite(10, layout={"ramp_mw_per_min": LIMIT_MW}, jobs=(JobGroup("work", 6),))
+    live.submit("timed", pause="never", time_limit_s=30)
+    live.wait(20)
+    live.end_jobs(6)
+    live.ask(api.CancelJob("timed"))
+    live.wait(5)
+    assert live.state("timed") == "stopping"
+    live.wait(45)
+    assert live.state("timed") == "cancelled"
+
+
+def test_a_job_that_cannot_be_stopped_does_not_hold_its_room_for_ever():
+    live = gentle_site()
+    first, second = (live.ask(api.GetJob(job.id)) for job in live.cluster.genesis.running[-2:])
+    live.cluster.network.cut.update(first.servers)
+    live.ask(api.CancelJob(first.id))
+    live.wait(1)
+    live.ask(api.CancelJob(second.id))
+    live.wait(100)
+    assert (live.state(first.id), live.state(second.id)) == ("stopping", "cancelled")
+
+
 def half_empty_site():
     layout = {"ramp_mw_per_min": LIMIT_MW, "halls": 2}
     return LiveSite(12, layout=layout, jobs=(JobGroup("work", 5, checkpoint_gb=400),))

@@ -140,7 +140,7 @@ class Evacuation:
                 self._drains_wait[job.number] = "its turn at the stores"
             elif (hall := capacity.promise(job, capacity.roomiest(job, halls))) is not None:
                 servers = self.allocations.servers_of[job.number]
-                if not self.agendas.ramp.book.lets_go(servers, job.token):
+                if not self.agendas.ramp.book.lets_go(servers):
                     self._drains_wait[job.number] = "room in the minute's ramp"
                     break
                 queue.send(job, "moved", hall)

@@ -144,7 +144,7 @@ class InstanceReconciler:
     def _awaits_turn(self, job: JobRecord, proof: Proof, now: LeaseTime) -> bool:
         """Slices that end together leave a gap, so the leader's own stops go in an even order.
 
-        A cancel also waits for room under a limit on a minute's fall.
+        A cancel also waits for room under a limit on a minute's fall, until its time limit.
         """
         servers = self.allocations.servers_of[job.number]
         if job.why != "done" or job.spec.external or proof.asked_at > LONG_AGO:
@@ -153,7 +153,8 @@ class InstanceReconciler:
         overdue = job.then != "cancelled" and now > proof.since + SLIP_S / 2
         if overdue or self._owed[servers].any():
             return False
-        if job.then == "cancelled" and not self.ramp.book.lets_go(servers, job.token):
+        has_time = self.clock.seconds(now) < self.allocations.ends_s[servers[0]]
+        if job.then == "cancelled" and has_time and not self.ramp.book.lets_go(servers):
             return True
         return self.ramp.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
 

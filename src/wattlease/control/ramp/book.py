@@ -130,9 +130,9 @@ class RampBook:
         if rated_anew:
             self._inherit()
 
-    def lets_go(self, servers: list[int], token: int) -> bool:
+    def lets_go(self, servers: list[int]) -> bool:
         """Whether there is room for the fall of an instance that can wait to leave its servers."""
-        return self.minute is None or self.minute.falls.lets_go(servers, token)
+        return self.minute is None or self.minute.falls.lets_go(servers)
 
     def expect_falls(self, coming_w: float) -> None:
         """Commitments will take this much within a minute, so other falls must leave it to them."""

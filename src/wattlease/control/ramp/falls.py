@@ -18,6 +18,8 @@ from wattlease.model.timing import LeaseTime
 
 MOST_SHARE = FALL_SHARE + USUAL_STEP
 """Of the limit: what a minute's falls may add up to. That is the usual pace, after one step."""
+AWAITED_S = 60.0
+"""A job that has not gone this long after it was let go may never go, and holds no more room."""
 
 
 def running_means(at: Floats, values: Floats) -> Floats:
@@ -32,8 +34,8 @@ class FallWindow:
         """`levels` has the servers' power in each recent second, and is kept up by its owner."""
         self._limit_w, self._levels = ramp_limit.minute_w(site), levels
         self._view: SiteSnapshot | None = None
-        self._let_go = np.zeros(len(site.servers), np.uint32)
-        """By server: the last instance whose end was given room."""
+        self._let_go_at: Floats = np.full(len(site.servers), NEVER)
+        """By server: when the end of the instance that is leaving it was given room."""
         self._busy_w: Floats = np.zeros(len(site.servers))
         """By server: what would fall if its job left, and has not been counted yet."""
         self._level_w = 0.0
@@ -46,13 +48,15 @@ class FallWindow:
     def follow(self, view: SiteSnapshot, bound_w: Floats) -> None:
         """`bound_w` is each server's draw, once the orders that it has been given have landed."""
         allocations, self._view, self._is_awaited = view.allocations, view, False
-        self._let_go[~(allocations.leaving | allocations.stopping)] = 0  # A move may be given up.
-        going = allocations.leaving | (allocations.stopping & (self._let_go == allocations.token))
+        # An earlier leader may have let a job leave, and a move may have been given up.
+        since = np.minimum(self._let_go_at, np.where(allocations.leaving, view.now, NEVER))
+        self._let_go_at = np.where(allocations.leaving | allocations.stopping, since, NEVER)
+        going = (self._let_go_at < NEVER) & (view.now < self._let_go_at + AWAITED_S)
         busy_w = excess(bound_w - view.inventory.idle_w)
         self._level_w = float((bound_w - busy_w * going).sum(dtype=float))
         self._busy_w = select(going, 0.0, busy_w)
 
-    def lets_go(self, servers: list[int], token: int) -> bool:
+    def lets_go(self, servers: list[int]) -> bool:
         """Whether the instance on these servers may leave them now. If so, it has its room.
 
         One that is paused has made its fall. One that is too large for any room goes by itself.
@@ -69,7 +73,7 @@ class FallWindow:
             if self._is_awaited:
                 return False
             self._level_w -= fall_w
-        self._let_go[servers], self._busy_w[servers] = token, 0.0
+        self._let_go_at[servers], self._busy_w[servers] = view.now, 0.0
         return True
 
     def room_w(self, step_w: float = 0.0) -> float:
