@@ -51,6 +51,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [excuses](excuses.md): a miss needs a cause, and features must meet.
 - [book-of-falls](book-of-falls.md): one book of falls.
 - [worst-gap](worst-gap.md): keeping the ramp limit through the worst gap.
+- [job-fixes-that-failed](job-fixes-that-failed.md): four fixes for jobs that were tried, and did more harm than their bugs.
 
 ## The whole
 
