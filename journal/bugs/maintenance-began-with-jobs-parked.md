@@ -4,7 +4,7 @@
 
 **Cause.** It waited only for running jobs that were capped or paused.
 
-**Fix.** It also waits for parked jobs, and for those that are being restored, until they run freely.
+**Fix.** It also waits for jobs that are parked, moving or being restored, until they run freely. The first mend left out the moving ones, as a second tester showed.
 
 **Cost.** The command waits for servers to boot. It goes on waiting if a parked job has nowhere to run, though the maintenance is in force.
 

@@ -88,9 +88,9 @@ class Allocations(JobColumns):
         return AllocationStamp((self.layout, ledger.stops_version, state.format), rest)
 
     def parked_servers(self) -> int:
-        """How many servers the jobs that are parked, or on their way out, will need again."""
+        """How many servers the jobs that are parked, or on their way anywhere, will need again."""
         jobs = *self.interrupted.values(), *self.departing.values()
-        return sum(x.spec.servers for x in jobs if x.state in ("parked", "leaving"))
+        return sum(x.spec.servers for x in jobs if {x.state, x.why} & {"parked", "moved"})
 
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
