@@ -19,20 +19,21 @@ def test_a_session_from_the_gangs_server_ends_with_the_job_and_no_other_does(yar
     peer = f"192.0.2.{7 + cgroups}"  # Nothing is sent to it. Each case has its own.
     with ExitStack() as stack:
 
-        def session(source=peer, user=uid, **more):
-            variables = {"SSH_CONNECTION": f"{source} 50000 192.0.2.1 22", **more}
+        def session(source=peer, user=uid, port=50000, **more):
+            variables = {"SSH_CONNECTION": f"{source} {port} 192.0.2.1 22", **more}
             child = subprocess.Popen(["/bin/sleep", "900"], env=variables, user=user)
             stack.enter_context(child)
             stack.callback(child.kill)
             return child
 
-        earlier = session()
+        earlier = session(port=40000)
         time.sleep(0.02)  # Start times are in hundredths of a second.
         runner = yard.runner(cgroups=cgroups)
         runner.launch(replace(yard.start(shell("true", servers=2)), hosts=("127.0.0.1", peer)))
         assert exit_code(runner) == 0
         others = session("192.0.2.99"), session("127.0.0.1"), session(user=uid - 1)
-        others += earlier, session(SSH_TTY="/dev/pts/0")
+        others += earlier, session(port=40000), session(SSH_TTY="/dev/pts/0")
         work = session()
         stop(runner)
-        assert work.poll() and [each.poll() for each in others] == [None] * len(others)
+        assert work.wait(30)
+        assert [each.poll() for each in others] == [None] * len(others)

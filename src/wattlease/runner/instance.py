@@ -1,6 +1,5 @@
 """One launched rank: its record, its files and its processes."""
 
-import signal
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,7 +15,7 @@ from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
-from wattlease.runner.ssh_guests import guests
+from wattlease.runner.ssh_guests import kill_guests
 from wattlease.runner.state_folder import read_ended
 from wattlease.system import clock
 
@@ -76,9 +75,9 @@ class Instance:
         """Be rid of its processes, and of those that its gang has started here by ssh."""
         if not self.group.end():
             return False
-        same_boot = self.record.boot == procfs.boot_id()
-        procfs.send(found := guests(self.folder.hosts) if same_boot else [], signal.SIGKILL)
-        return not found
+        if self.record.boot == procfs.boot_id():
+            kill_guests(self.folder.hosts)
+        return True
 
     def shift(self, shift_s: float) -> None:
         """The slicers of a rank with no folder on tmpfs are too old to follow."""
