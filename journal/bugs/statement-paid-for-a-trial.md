@@ -13,10 +13,12 @@
 
 A model tester of these fixes found that a site's contract also paid for its shares of a fleet's events, as the fleet's does. They are now a programme of their own, and owe the drop that was shared out.
 
+The same tester found that other load with a daily cycle of its own, such as cooling five hours behind the jobs, got a sound file refused. What recurs each day or week is now taken out of both records first.
+
 **Rejected.** Paying only for a grid token's events. An operator also enters the grid's telephone calls, and to drop those would hide their penalties too. Logging the token's role with each event would need a new field, and would not cover the months that are already in the log.
 
 **Cost.** A contract needs `called` if operators enter the grid's events, or if the grid's token was replaced under a new name. The command reads the history of up to four months.
 
-**Left.** A fleet has no history, and a load with no changes shows no shift. Nothing can check those files' clocks.
+**Left.** A fleet has no history, and a load that only repeats itself shows no shift. Nothing can check those files' clocks.
 
 **Tests.** `tests/settlement/test_trials_and_clocks.py`.

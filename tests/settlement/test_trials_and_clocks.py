@@ -50,15 +50,16 @@ def test_an_operators_event_that_names_its_programme_needs_nothing_more(tmp_path
     assert settled(state, meter, replace(CONTRACT, programme="trial")).runs
 
 
-def september(folder, zone, jobs_mw=1.0, late=timedelta(), **terms):
+def september(folder, zone, jobs_mw=1.0, late=timedelta(), daily_mw=0.0, **terms):
     """The meter also has cooling, and other load that the cluster does not see."""
     random, rows = Random(1), ["Start,MW"]
     state = state_with(event("e", "2026-09-22T17:00+02:00", 30, drop_mw=1))
     for hour in instants(*SUMMER, 60):
         own_mw = 25 + jobs_mw * (random.gauss(0, 1) + 2 * (8 <= hour.hour < 17))
+        own_mw += daily_mw * (8 <= hour.hour < 17)
         state.hours.append(Hour(int(hour.timestamp()) // 3600, 3600, round(3600e6 * own_mw)))
         for start in (hour + late, hour + late + timedelta(minutes=30)):
-            metered_mw = 1.2 * own_mw + random.gauss(0, 0.5)
+            metered_mw = 1.2 * own_mw + 5 * daily_mw * (13 <= hour.hour < 22) + random.gauss(0, 0.5)
             rows.append(f"{start.astimezone(zone):%F %H:%M},{metered_mw:.2f}")
     (path := folder / "meter.csv").write_text("\n".join(rows))
     return settled(
@@ -100,3 +101,7 @@ def test_a_sites_own_contract_does_not_pay_for_its_share_of_a_fleets_event(tmp_p
     assert settled(state, meter).due == settled(october(), meter).due
     [run] = settled(state, meter, replace(CONTRACT, programme="fleet:")).runs
     assert run.intervals[0].owed_mwh == pytest.approx(0.5)
+
+
+def test_nor_where_other_load_follows_the_jobs_daily_cycle_hours_later(tmp_path):
+    assert september(tmp_path, OSLO, jobs_mw=0.05, daily_mw=1.5).notes == []
