@@ -49,6 +49,15 @@ def test_each_team_loses_what_an_even_cap_costs_its_servers(tmp_path):
         assert team["cost_a_month"] == pytest.approx(team["server_hours_an_event"] * 3 * 2)
 
 
+def test_a_short_event_costs_the_seconds_before_its_deadline_too(tmp_path):
+    def lost_h(hold):
+        contract = CONTRACT.replace('"30s"', '"10s"').replace('"1h"', f'"{hold}"')
+        (folder := tmp_path / hold).mkdir()
+        return planned(folder, *NOON, contract=contract)["teams"][0]["server_hours_an_event"]
+
+    assert lost_h("30s") / lost_h("90s") == pytest.approx((10 + 30) / (10 + 90), rel=0.05)
+
+
 def test_the_two_figures_are_those_that_so_many_of_the_moments_reached(tmp_path):
     """The twenty servers stop for the last 3 of 100 minutes."""
     jobs = office_hours().replace("17:10", "13:37")

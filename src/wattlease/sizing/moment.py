@@ -12,7 +12,7 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
 from wattlease.control.forecasts import foreseen_plan
-from wattlease.control.limits import BASELINE_S, Limit, reread_s
+from wattlease.control.limits import BASELINE_S, Limit, lead_s, reread_s
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import sure_gb_per_s
@@ -22,6 +22,7 @@ from wattlease.control.power.parking import Rates
 from wattlease.control.power.rehearsal import once_measured
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.swings import free_swings
+from wattlease.control.ramp_limit import fall_pace_w_per_s
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Estimator, Knowledge, Measurements, Sightings
@@ -111,7 +112,7 @@ class PastMoment:
         return max((1 - KEPT_BACK) * drop_w - doubt_w, 0.0)
 
     def lost_server_s(self, drop_w: float, deadline_s: float, hold_s: float) -> dict[str, float]:
-        """By team: what one event would cost, with the ramp back from it."""
+        """By team: what one event would cost, from its shedding to the end of the ramp back."""
         if drop_w <= 0:
             return {}
         limit = replace(self._limit(deadline_s, hold_s), target_w=self._baseline_w - drop_w)
@@ -119,12 +120,20 @@ class PastMoment:
         plan, _, parked = foreseen_plan([limit], need, self._agenda, live)
         units = self._agenda.floor_cache.snapshot.units
         lost = np.where(parked, 1.0, 1 - plan.speed)[units.of_part] * units.parts.size
-        lost_s = lost * (hold_s + drop_w / self._pace_w_per_s / 2)
+        lost_s = lost * (
+            self._early_s(drop_w, deadline_s) + hold_s + drop_w / self._pace_w_per_s / 2
+        )
         by_team: dict[str, float] = defaultdict(float)
         numbers = live.number[units.parts.heads]
         for number, each_s in zip(numbers.tolist(), lost_s.tolist(), strict=True):
             by_team[live.ledger.state.jobs[number].team] += each_s
         return by_team
+
+    def _early_s(self, drop_w: float, deadline_s: float) -> float:
+        """For how long before the deadline the drop is given. A glide gives half of it."""
+        site = self._allocations.inventory.site
+        glide_s = drop_w / fall_pace_w_per_s(site) if site.ramp_mw_per_min else 0.0
+        return max(min(deadline_s - glide_s, lead_s(site.timing, site.ratings)), 0.0) + glide_s / 2
 
     def servers_by_team(self) -> dict[str, int]:
         servers: dict[str, int] = defaultdict(int)
