@@ -63,7 +63,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
                            last second's ripple; the hour's unlogged part; what has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
-  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`,
+  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`,
   `Decisions`, `Outbox`, `HeadStart`   caches and plumbing
 """
 
