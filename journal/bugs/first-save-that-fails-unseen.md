@@ -13,7 +13,7 @@ It is a variable because an older keeper ignores one, where it would take a new 
 | Believe the same exit code as the savers' | When one rank raises before a barrier, the savers exit with 1 as well. Other shared codes, such as 85, are believed |
 | Fail and try again | A healthy gang would fail three times, and so for good |
 
-**Cost.** A gang whose workers exit with an error, as all of `torchrun`'s do, loses its first minute and is not moved or parked until its owner sets the variable. That is an upgrade step.
+**Cost.** A gang whose workers exit with an error, as all of `torchrun`'s do, loses its first minute and is not moved or parked until its owner sets the variable. That is an upgrade step. A model tester found that the cause which names the variable was gone from `job show` within seconds, so its line on the rehearsal now names it too.
 With no variable, a wrapper that turns the error into 0 still hides it.
 
 **Test.** `test_nor_if_it_ends_with_an_error_before_it_has_written_anything` and its neighbours, in `tests/runner/test_whole_dumps.py`.

@@ -11,7 +11,7 @@ from tests.runner.harness import eventually, fails_its_check, refusal, scan, sna
 from tests.runner.test_habits import MAPS_THE_CODE, job, kept, starts, tell
 from tests.runner.test_owners_check import STEP
 from wattlease.job import links
-from wattlease.runner.stateless_ranks import SAVERS_VARIABLE
+from wattlease.model.jobs import SAVERS_VARIABLE
 
 DUMPS_ON_REQUEST = """
 print("ready", flush=True)

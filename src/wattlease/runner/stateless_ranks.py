@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from wattlease.job.attendance import GangMember
+from wattlease.model.jobs import SAVERS_VARIABLE
 from wattlease.model.tasks import Start
 from wattlease.runner.check import CheckResult, greatest_number
 from wattlease.runner.kept_files import KeptFiles
@@ -19,8 +20,6 @@ FAULTS = signal.SIGKILL, signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SI
 """No program ends so because it was told to. A worker may well abort when its gang has gone."""
 UNCAUGHT = 1, 128 + signal.SIGABRT
 """The exit codes of an uncaught error. One rank's may have caused those of the ranks that saved."""
-SAVERS_VARIABLE = "WATTLEASE_SAVING_RANKS"
-"""The owner's word that this many ranks, from rank 0 on, have state, and the rest have none."""
 
 
 class Doubt(NamedTuple):

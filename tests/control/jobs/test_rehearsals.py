@@ -167,3 +167,14 @@ def test_slow_rehearsals_that_each_new_leader_begins_again_do_not_keep_out_a_qui
         fail_over(live)
         asked |= {each.job.id for each in live.leader.jobs.checkpoints.attempts.values()}
     assert "j" in asked or job(live).checkpoint
+
+
+def test_a_gang_that_is_never_told_again_goes_on_naming_the_variable_for_its_workers():
+    live = LiveSite(3, jobs=())
+    live.ask(api.SubmitJob("j", JobSpec("work", servers=2, checkpoint="exit", on_exit=RULE)))
+    live.wait(5)
+    server = live.cluster.site.index_of[job(live).servers[1]]
+    refusal = Saved(job(live).token, 1, None, (), 0.0, rehearsal="failed")
+    live.leader.jobs.hear(server, refusal, live.snapshot().now)
+    live.wait(5)
+    assert "WATTLEASE_SAVING_RANKS=N" in job(live).rehearsal

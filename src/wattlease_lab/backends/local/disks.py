@@ -1,5 +1,6 @@
 """The nodes' disks: filled before the start, kept at time 0, spoiled by faults, and audited."""
 
+import errno
 import os
 import shutil
 from collections.abc import Mapping
@@ -47,7 +48,7 @@ class LocalDisks:
 
     def erase(self, node: str) -> None:
         if self._folders.disk(node).exists():
-            shutil.rmtree(self._folders.disk(node))
+            shutil.rmtree(self._folders.disk(node), onerror=_raise_unless_in_use)
 
     def roll_back(self, node: str) -> None:
         self.erase(node)
@@ -70,10 +71,19 @@ class LocalDisks:
         return copies.count(0), copies.count(1)
 
 
+def _raise_unless_in_use(
+    _call: object, _path: str, failure: tuple[object, BaseException, object]
+) -> None:
+    """A server's guard and keeper live on, and may make their files again as they are erased."""
+    error = failure[1]
+    if not (isinstance(error, OSError) and error.errno in (errno.ENOTEMPTY, errno.ENOENT)):
+        raise error
+
+
 def _clone(source: Path, target: Path) -> None:
     def copy(path: str, to: str) -> None:
         # A store never changes a shard's file, so a link is as good as a copy.
         (os.link if "shards" in Path(path).relative_to(source).parts else shutil.copy2)(path, to)
 
     if source.exists():
-        shutil.copytree(source, target, copy_function=copy)
+        shutil.copytree(source, target, copy_function=copy, dirs_exist_ok=True)
