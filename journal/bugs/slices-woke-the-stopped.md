@@ -7,7 +7,8 @@
 **Fix.** The slicers share a list of the processes that they have stopped, and how often (`runner/own_stops.py`). One that is found stopped is left out of it.
 Three quarters of the time, though, another's SIGSTOP comes while we have the process stopped. It then stays pending, which proves it to be another's if we have sent exactly one. So the list has a lock. A pending SIGTSTP is sent again after our SIGCONT, since a program may catch it and go on.
 
-A wrong answer here would hang a job for ever. So a list that is lost, torn or locked for 0.25 s is deleted, and the rank is from then on continued as before. Only a first launch makes a list.
+A wrong answer here would hang a job for ever. So a list that is lost, torn or locked for 0.25 s is deleted, and the rank is from then on continued as before. Only a first launch makes a list, and only from format 6.
+The first version made one in format 5 too. A model tester went back to 0.5.0, whose slicers list nothing, upgraded again, and killed them in a stop. Two of three jobs stayed stopped for good.
 
 | not taken | why |
 | --- | --- |

@@ -67,6 +67,7 @@ def test_a_job_that_pauses_between_its_steps_does_so_while_its_status_cannot_be_
     runner.launch(yard.start(yard.stepper(pause="step")))
     assert advances(runner)
     pause(runner)
+    eventually(lambda: runner._known.folder.read_status().waiting)  # Its last write for now.
     os.mkfifo(draft := yard.work().parent / "outbox/status.json.draft")
     draft.chmod(0o666)  # To open it for writing now waits.
     for fault in (nullcontext(), hung(yard.folder / "a")):

@@ -20,15 +20,23 @@ class StatusWriter:
 
     def __init__(self, mailbox: Mailbox, flag: WaitFlag | None = None) -> None:
         self._mailbox, self._flag = mailbox, flag
+        self._waits = False
         self._written: RankStatus | None = None
         self._writing: threading.Thread | None = None
 
     def publish(self, status: RankStatus) -> None:
         """What is not written now is written by a later call."""
-        shown = self._flag is not None and self._flag.show(status.waiting)
+        # A wait begins on the flag only after its status, so that the agent finds that as well.
+        self._waits &= status.waiting
+        flagged = self._flag is not None and self._flag.show(self._waits)
+        self._write_in_time(status, flagged)
+        if self._flag and status.waiting > self._waits:
+            self._waits = self._flag.show(waiting=True)
+
+    def _write_in_time(self, status: RankStatus, flagged: bool) -> None:
         if (written := self._written) == status:
             return
-        if written and shown:
+        if written and flagged:
             written = replace(written, waiting=status.waiting)
         if written and replace(written, progress_s=status.progress_s) == status:
             self._write_unless_hung(status)
