@@ -39,6 +39,7 @@ def test_a_cancel_leaves_the_pace_to_a_glide_that_is_about_to_begin():
     live.ask(api.CancelJob(name))
     live.wait(20)
     assert live.state(name) == "stopping"
+    assert "ramp_mw_per_min" in live.ask(api.GetJob(name)).why
     live.assert_kept(answer)
     live.wait(30)
     assert live.state(name) == "cancelled"

@@ -49,6 +49,8 @@ class Proof:
     since: LeaseTime
     missing: set[int] = field(default_factory=set)
     asked_at: LeaseTime = LONG_AGO
+    awaits_room: bool = False
+    """Its stop has not been ordered, for want of room under the limit on a minute's fall."""
 
 
 @dataclass(eq=False)
@@ -120,6 +122,10 @@ class InstanceReconciler:
         proof = self._proofs.get(job.number)
         return proof.missing if proof and job.state == "stopping" else set()
 
+    def awaits_room(self, job: JobRecord) -> bool:
+        proof = self._proofs.get(job.number)
+        return bool(proof and proof.awaits_room and proof.asked_at == LONG_AGO)
+
     def stop(self, job: JobRecord, now: LeaseTime) -> None:
         proof = self._proofs.get(job.number)
         if proof is None or proof.token != job.token:
@@ -154,7 +160,9 @@ class InstanceReconciler:
         if overdue or self._owed[servers].any():
             return False
         has_time = self.clock.seconds(now) < self.allocations.ends_s[servers[0]]
-        if job.then == "cancelled" and has_time and not self.ramp.book.lets_go(servers):
+        may_wait = job.then == "cancelled" and has_time
+        proof.awaits_room = may_wait and not self.ramp.book.lets_go(servers)
+        if proof.awaits_room:
             return True
         return self.ramp.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
 
