@@ -17,13 +17,15 @@ Falls are of three kinds, and each kind is paced where its facts are known.
 
 A commitment's spill into other halls is read from the curve that its footprint already used. That curve moved to `spills.py` and gained its inverses.
 
+The figures for before are the testers'. Where the table has none, their script failed and its figure was not kept.
+
 | script, on real daemons | before | after |
 | --- | --- | --- |
-| two programmes | 130% or more | the second is refused; 67% |
+| two programmes | failed | the second is refused; 67% |
 | a limit beside an event | 130% | 71% |
 | a hall's event on a spread job | 170% | refused |
-| relays' stairs beside ending leases | over 100% | 82% |
-| smoothing | over 100% | 26% in the minute, 34% of the 15 s allowance |
+| relays' stairs beside ending leases | failed | 82% |
+| smoothing | failed | 26% in the minute, 34% of the 15 s allowance |
 
 ## Options that were weighed
 
@@ -39,9 +41,14 @@ A commitment's spill into other halls is read from the curve that its footprint 
 
 - A hall or rack whose jobs reach outside it is offered less. With one job in two halls and a limit of 10 kW, a drop in 20 s is offered 1.7 kW, and accepted from 2.3 to 7 kW as steep. Before, the limit played no part in that offer.
 - A second programme gets only the pace that the first leaves, until the first has its drop.
-- Seven jobs of a quarter of the limit each, cancelled together, take over two minutes to end. A large job's cancel waits for a glide to finish.
-- Smoothing sinks at a little over half of the pace, since a swinging job's readings make the level noisy. A fall of 28 kW under a limit of 20 took about three minutes, and the swing passes `ramp_mw_per_s` meanwhile.
+- Seven jobs of a quarter of the limit each, cancelled together, end within 155 s. A large job's cancel waits for a glide to finish.
+- Smoothing sinks at a little over half of the pace, since a swinging job's readings make the level noisy. Under a limit of 20 kW, one job fell by 9 kW in its first minute, and the swing passes `ramp_mw_per_s` meanwhile.
 - Sites with no such limit decide as before.
+
+## Under other seeds
+
+The stored plans 61000215 and 61000246 lose every agent or relay during a glide. Each passed under the seeds 1 to 4 too. That is too few to call them mended.
+Of 36 fresh seeds of `--minute-ramps`, none broke the minute's limit. Three failed a check of the envelope, as they did before.
 
 ## What is left
 

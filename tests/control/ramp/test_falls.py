@@ -69,13 +69,13 @@ def test_a_job_that_cannot_be_stopped_does_not_hold_its_room_for_ever():
     assert (live.state(first.id), live.state(second.id)) == ("stopping", "cancelled")
 
 
-def half_empty_site():
+def half_empty_site(checkpoint_gb=400):
     layout = {"ramp_mw_per_min": LIMIT_MW, "halls": 2}
-    return LiveSite(12, layout=layout, jobs=(JobGroup("work", 5, checkpoint_gb=400),))
+    return LiveSite(16, layout=layout, jobs=(JobGroup("work", 7, checkpoint_gb=checkpoint_gb),))
 
 
 def test_a_drain_moves_its_jobs_in_turn():
-    live = half_empty_site()
+    live = half_empty_site(checkpoint_gb=40)
     jobs = [live.ask(api.GetJob(job.id)) for job in live.cluster.genesis.running]
     drained = {name for job in jobs for name in job.servers}
     live.ask_together([api.DrainNode(name) for name in drained])
