@@ -19,8 +19,8 @@ from wattlease_lab.plant.plant import Plant
 from wattlease_lab.promised import LEAD_S
 from wattlease_lab.record import Floats
 
-MISSED_RENEWALS = 1.5
-"""A server is cut off once it has had no new lease for this many renewals."""
+MISSED_RENEWALS = 2
+"""A server is cut off once its last lease is this many renewals older than another server's."""
 
 
 class GapWatch:
@@ -74,7 +74,7 @@ class GapWatch:
         if (slicing & ~self._slicing).sum() > self._slicing.sum():
             self._begun_s, self._missing[:] = t_s, False
         leased_at_s = self._leased_at_s()
-        cut = leased_at_s < t_s - MISSED_RENEWALS * self._site.timing.renew_s
+        cut = leased_at_s < leased_at_s.max() - MISSED_RENEWALS * self._site.timing.renew_s
         missing = cut & able & ~slicing & ~self._missing
         for server in np.flatnonzero(missing).tolist():
             self._note(server, max(float(leased_at_s[server]), self._begun_s))

@@ -47,3 +47,16 @@ def test_a_gap_is_excused_only_while_the_site_is_held_down():
     assert not fails((0, 2, crashed_s + 0.1), (0, crashed_s, crashed_s + 5))
     assert fails((0, 2, crashed_s + 0.1))
     assert fails((0, 2, crashed_s - 1), (0, 1000, 2000))
+
+
+@pytest.mark.full
+def test_servers_that_only_lack_a_leader_leave_no_gap():
+    live = site_of_gangs(pairs=0, lone=30, ramp_w=RAMP_W)
+    offer_mw = live.event("all", 2, drop_mw=99).feasible_mw
+    assert live.event("e", 2, drop_mw=offer_mw / 2).result == "accepted"
+    live.wait(4)
+    assert 0 < live.snapshot().run.sum() < 30
+    for controller in live.cluster.controllers:
+        controller.kill()
+    live.wait(4)
+    assert live.cluster.gap_watch.gaps == []
