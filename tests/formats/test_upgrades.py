@@ -90,10 +90,11 @@ def fields_of(old, new):
     return new
 
 
-def is_same_or_later(saved, known):
+def is_same_or_later(saved, known, commit):
     """From 0.4.0 to 0.5.0, one `job checkpoint` can make two. The second is not to be undone."""
     is_later = saved["number"] == known["number"] + 1 and saved["progress_s"] > known["progress_s"]
-    return saved == known or (is_later and saved["copies"] == known["copies"])
+    is_later &= commit in (RELEASE_0_4, BUILD_OF_0_5) and saved["copies"] == known["copies"]
+    return saved == known or is_later
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_1), reason=NO_HISTORY)
@@ -137,7 +138,7 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
             after = site.until(f"jobs/{name}", running)
             for field in ("token", "servers", "restarts"):
                 assert after[field] == before[field]
-            assert is_same_or_later(after["checkpoint"], before["checkpoint"])
+            assert is_same_or_later(after["checkpoint"], before["checkpoint"], commit)
             assert site.rank(*after["servers"])["keeper"] == ranks[name]["keeper"]
 
         step = last_step(site, "adopted")
@@ -146,7 +147,7 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
         site.until("jobs/adopted", lambda job: job["checkpoint"]["progress_s"] > step)
 
         newest = site.until("jobs/restored")["checkpoint"]
-        assert is_same_or_later(newest, jobs["restored"]["checkpoint"])
+        assert is_same_or_later(newest, jobs["restored"]["checkpoint"], commit)
         (program,) = psutil.Process(ranks["restored"]["keeper"][0]).children()
         program.kill()
         site.until("jobs/restored", lambda job: job["restarts"] == 1 and running(job))
