@@ -11,7 +11,20 @@
 
 **Tests.** `tests/fleet/test_offers.py`, and the last in `tests/fleet/test_baselines.py`.
 
-**Cost.** What a fleet accepts is the same. What it offers is lower by the largest site's span from its floor to its peak, less the cover that a booking had anyway. COSTS
+**Cost.** What a fleet accepts is the same. What it offers is lower by the largest site's span from its floor to its peak, less the cover that a booking had anyway.
+Three simulated sites of ten servers, which draw 195 kW, show this:
+
+| request | offered before | offered now |
+| --- | --- | --- |
+| within 1, 2 or 10 s | 159 kW | 97 kW |
+| within 60 or 600 s | 139 kW | 117 kW |
+| within 10 s, booked 30 s ahead | 128 kW | 106 kW |
+
+Two real sites of 20 servers offered 84 kW within 10 s, where they had offered 203. `portfolio` was not run again.
 A fleet of one site offers nothing. A new job at a site can wait 5 s after a fleet's offer, where it waited 2.
+
+**What went wrong on the way.** The last row's fix at first barred an unsure site for the whole event, so a withdrawal elsewhere was never made up. A model tester showed that on real daemons. The site now takes a share once it is sure and has the load that was assumed.
+
+**Not tried.** A site's new leader holds job starts back for 2 s and not 5, and so does the waking of servers that are switched off. Either could void a fleet's offer near the end of its 2 s.
 
 **Why not less.** A site that is cut off before the request never hears of it. To have it shed on a quote alone would make every preview an event.

@@ -92,3 +92,15 @@ def test_an_offer_stands_though_a_lost_site_comes_back_unsure_of_its_baseline():
     fleet.wait(25)
     own_mw, *others_mw = fleet.limits_mw("second")
     assert own_mw is None and PEAK_MW + sum(others_mw) <= answer.target_mw
+
+
+def test_a_site_that_was_unsure_as_a_drop_was_accepted_takes_a_share_once_it_is_sure():
+    fleet = LiveFleet((1, 20), sizes=(20, 10))
+    fleet.sites[0].network.cut.update(each.name for each in fleet.sites[0].servers[:6])
+    while fleet.ask(api.GetOffer(indicative=True)).firm[0].firm_mw:
+        fleet.wait(0.2)
+    fleet.accepted(drop_mw=0.01, hold_s=600)
+    assert fleet.limits_mw()[0] is None
+    fleet.sites[0].network.cut.clear()
+    fleet.wait(30)
+    assert fleet.ask(api.AmendEvent("e", 1, drop_mw=0.06)).accepted

@@ -144,8 +144,10 @@ class SiteContact:
     def takes_shares(self, now: LeaseTime) -> bool:
         return self.in_reach(now) and self.tied and self.fault is None
 
-    def has_less_than(self, load_w: float) -> bool:
-        """Whether its load is under this, by more than two baselines of one load differ."""
+    def may_have_less_than(self, load_w: float) -> bool:
+        """Whether its load is in doubt, or under this by more than two baselines of it differ."""
+        if load_w and self.outlook and not self.outlook.sure:
+            return True
         facts = self.facts
         return bool(facts and facts.baseline_w - facts.fallen_w < load_w * (1 - BASELINE_ERROR))
 

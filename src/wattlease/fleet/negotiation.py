@@ -196,7 +196,9 @@ class ShareTalks:
 
     def _is_lost(self, contact: SiteContact, now: LeaseTime) -> bool:
         """For a new event, so is one that has come back, and cannot yet take a share."""
-        is_unfit = not contact.tied or contact.has_less_than(self.stakes[contact.name].unseen_w)
+        is_unfit = not contact.tied or contact.may_have_less_than(
+            self.stakes[contact.name].unseen_w
+        )
         is_silent = not contact.in_reach(now) or self._owes_answer(contact.name)
         return is_silent or (is_unfit and self._is_new)
 
@@ -332,7 +334,7 @@ class ShareTalks:
         if self._keeper.is_withdrawn(self.event, contact):
             return None
         # Its load may have gone before the drop was asked for, and would then pass for a share.
-        if contact.has_less_than(self.stakes[site].unseen_w):
+        if contact.may_have_less_than(self.stakes[site].unseen_w):
             return None
         return None if self._keeper.is_from_lost_log(self.event, contact) else contact
 

@@ -103,8 +103,9 @@ class FleetOffers:
         unsure = {site for site in stakes if self._sites.contacts[site].is_newly_unsure(now)}
         if self._doubt((it for it in stakes if it not in unsure), now).refusal(event.baseline_w):
             return None
-        # It takes a share only with as much load as was assumed, and this much it cannot have.
-        return stakes | {it: replace(stakes[it], unseen_w=2 * stakes[it].peak_w) for it in unsure}
+        facts = {site: it for site in unsure if (it := self._sites.contacts[site].facts)}
+        loads_w = {site: it.baseline_w - it.fallen_w for site, it in facts.items()}
+        return stakes | {site: replace(stakes[site], unseen_w=w) for site, w in loads_w.items()}
 
     def _doubt(self, sites: Iterable[str], now: LeaseTime) -> BaselineDoubt:
         return together(self._sites.contacts[site].baseline_doubt(now) for site in sites)

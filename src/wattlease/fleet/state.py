@@ -59,7 +59,7 @@ class Stake(Struct, frozen=True):
     held_from_s: float | None = None
     """When its first hold was due. From then on the verdict waits for the site's own readings."""
     unseen_w: float = 0.0
-    """If a drop was accepted while the site was out of reach: the load that was assumed."""
+    """If a drop was accepted while the site was out of reach or unsure: the load assumed."""
 
     @property
     def lasting(self) -> ShareHold | None:
