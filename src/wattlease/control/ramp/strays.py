@@ -15,6 +15,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
 APART = 2
@@ -23,6 +24,8 @@ MEMORY_S = 900.0
 """A step is remembered for this long: longer than the phases of any job that we know of."""
 RESEMBLES = 0.1
 """A server that draws within this share of a workload's low phase may be in that phase."""
+LAST_JOBS_SAMPLES = 4 * APART
+"""For this many, a reading may still show the job that was there before."""
 CHANCE_SIGMAS = 4.0
 """As for the swings of known jobs."""
 SPLIT = 2 / 3
@@ -69,6 +72,7 @@ class StraySwings:
         self._shown: deque[tuple[LeaseTime, float]] = deque([(now, shown_w)])
         """Steps in order of time, each larger than all that came after it."""
         self._watched_s: Floats = np.zeros(inventory.count, np.float32)
+        self._hidden_for: Ints = np.zeros(inventory.count, int)
         self._guesses_w: deque[float] = deque(maxlen=APART + 2)
         """A guess stands until the step that ends it has been seen in full."""
         self._own = _OwnSteps(inventory.count, inventory.site.timing.renew_s, now)
@@ -92,7 +96,7 @@ class StraySwings:
         self._remember(float(np.ptp(sums_w)), now)
         free = steady & (snapshot.cap_w >= inventory.peak_w)
         self._watched_s = (self._watched_s + np.float32(every_s) * free) * stray
-        self._guesses_w.append(self._guess_w(stray * draw_w))
+        self._guesses_w.append(self._guess_w((stray | self._hidden(snapshot, draw_w)) * draw_w))
         if len(samples_w) > 1:
             at = np.flatnonzero(free & ~np.isnan(samples_w[-2]))
             self._own.note(at, samples_w[-1, at] - samples_w[-2, at], stray, now)
@@ -101,6 +105,13 @@ class StraySwings:
         if not stray.any():
             self._samples_w.clear()
             self.step_w = 0.0
+
+    def _hidden(self, snapshot: SiteSnapshot, draw_w: Floats) -> Mask:
+        """The servers that draw power for something else, beneath a job that has yet to start."""
+        waits = snapshot.responsive & (snapshot.phase == Phase.READY)
+        drawing = waits & (draw_w > (1 + 2 * RESEMBLES) * self._inventory.idle_w)
+        self._hidden_for = (self._hidden_for + 1) * drawing
+        return self._hidden_for > LAST_JOBS_SAMPLES
 
     def _remember(self, step_w: float, now: LeaseTime) -> None:
         shown = self._shown
