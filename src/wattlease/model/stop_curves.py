@@ -48,6 +48,17 @@ class StopMeasure(Struct, frozen=True, array_like=True, gc=False):
         in_time = 0 <= self.lag_s <= 2 * MOST_WATCH_S and abs(self.overrun_s) <= PERIOD_S
         return in_time and 0 <= self.left <= 1
 
+    def after(self, earlier: "StopMeasure") -> "StopMeasure":
+        """What counts once a job that was measured before has been seen in an event's slices.
+
+        Fans have wound down by then, which they will not have at a deadline. And a lag that has
+        shrunk by more than two readings can differ by chance is one that varies, and may come back.
+        """
+        varies = earlier.lag_s - self.lag_s > 2 * AS_RATED_S
+        overrun_s = max(self.overrun_s, earlier.overrun_s) if varies else self.overrun_s
+        lag_s = earlier.lag_s if varies else self.lag_s
+        return StopMeasure(lag_s, max(self.left, earlier.left), overrun_s)
+
 
 NO_FALL = StopMeasure(PERIOD_S, 0.0, PERIOD_S)
 """Slices take nothing from it."""

@@ -18,7 +18,6 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
 from wattlease.model.leases import Phase
-from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
 
@@ -154,9 +153,7 @@ class StopProber:
             return
         job = self._allocations.ledger.state.jobs.get(question.job)
         if not len(question.paused) and job and job.stop:
-            # Fans have wound down by now, which they will not have at an event's deadline.
-            left = max(measure.left, job.stop.left)
-            measure = StopMeasure(measure.lag_s, left, measure.overrun_s)
+            measure = measure.after(job.stop)
         if len(question.paused):
             self._again_at[server] = NEVER
         self._found.setdefault(question.kind, []).append(StopSample(question.job, measure))
