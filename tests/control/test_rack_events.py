@@ -8,8 +8,11 @@ from tests.control.live import DAY_S, LiveSite
 from tests.control.test_switching import switch
 from wattlease.control.events.answers import MAX_ON_RACKS
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
+from wattlease.model.leases import Phase
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.rollout import Rollout
+from wattlease_lab.scenario.schema import JobGroup
 
 RACK = {"hall": "1", "rack": "1-gpu-1"}
 RACK_MW, SITE_MW = 5 * 0.0061, 20 * 0.0061
@@ -112,3 +115,19 @@ def test_a_rack_must_exist_and_only_a_few_may_have_events():
         for n in range(MAX_ON_RACKS + 1)
     )
     assert {answer.result for answer in booked} == {"accepted"} and last.code == "over_limit"
+
+
+def test_a_job_that_waits_for_its_launch_is_not_in_a_racks_baseline():
+    live = make(jobs=(JobGroup("work", 19),))
+    [free] = np.flatnonzero(~live.snapshot().has_job)
+    rack = {name: getattr(live.cluster.site.servers[free], name) for name in RACK}
+    before_mw = live.ask(api.GetOffer(**rack)).baseline_mw
+    live.send(api.SubmitJob("new", JobSpec("work")))
+    while not live.snapshot().has_job[free]:
+        live.wait(0.005)
+    live.event("all", 2, 60, limit_mw=0.001, mandatory=True)
+    live.wait(8)
+    live.cluster.leader().kill()  # The next one takes the table's figures from the log.
+    live.wait(4)
+    assert live.snapshot().phase[free] == Phase.READY
+    assert live.ask(api.GetOffer(**rack)).baseline_mw == pytest.approx(before_mw, rel=0.015)

@@ -19,14 +19,10 @@ from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
-    "fleet-536107810": {"envelope"},
     "large-519851903": {"ramp book"},
-    "minute-ramps-381477106": {"envelope"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
-    "mixed-381476675": {"envelope"},
     "mixed-381476757": {"target"},
     "mixed-381477008": {"reads"},
-    "mixed-381477134": {"envelope"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 

@@ -37,6 +37,9 @@ class AcknowledgedTerms(ServerTerms):
     def sudden_failure_w(self, scope: int) -> float | None:
         return self.outlook.sudden_failure_w(scope) if self._is_now else None
 
+    def failed_slices_w(self, scope: int) -> float:
+        return self.outlook.failed_slices_w(scope) if self._is_now else 0.0
+
 
 class _Acknowledged:
     def __init__(self) -> None:

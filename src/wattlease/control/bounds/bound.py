@@ -109,7 +109,8 @@ class Bound:
     @property
     def high_w(self) -> float:
         """The most at any instant."""
-        return self.mean_w + self.meters_w + self.swings_w + self.ripple_w + self.late_w
+        taller_w = max(self._terms.failed_slices_w(self._scope) - self.failed_caps_w, 0.0)
+        return self.mean_w + self.meters_w + self.swings_w + self.ripple_w + self.late_w + taller_w
 
     @property
     def mean_w(self) -> float:

@@ -138,6 +138,11 @@ def likely_failures(mean: float) -> int:
     return _most_failures(mean) if mean < MANY else ceil(mean + SIGMAS * sqrt(mean))
 
 
+def likely_failures_w(extra_w: Floats, chance: Floats) -> float:
+    """What the failures that are not rare add beyond their mean, unless `MANY` are expected."""
+    return _largest_first_w([FallibleCaps(extra_w, chance)]) if chance.sum() < MANY else 0.0
+
+
 def _largest_first_w(failures: Sequence[FallibleCaps]) -> float:
     """Cover, for each size, for as many failures of at least that size as are not rare.
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, between, excess
-from wattlease.control.bounds.failed_caps import CapRisk
+from wattlease.control.bounds.failed_caps import CapRisk, likely_failures_w
 from wattlease.control.bounds.sums import ScopeSums
 from wattlease.control.frozen import derived, freeze
 from wattlease.control.remembered import remembered
@@ -43,13 +43,23 @@ class Outlook:
     @remembered
     def sudden_failure_w(self, scope: int) -> float:
         """The most that one cap which commonly fails can add just now, at the top of a slice."""
-        draws, risk = self._envelope.draws, self.at(self._envelope.standing.now).risk
+        risk = self.at(self._envelope.standing.now).risk
         common = risk.common(scope)
-        in_slice_w = (draws.high_w[common] - self._envelope.top_cap_w[common]) * draws.sliced[
-            common
-        ]
-        most_w = np.maximum(risk.extra_w[common], in_slice_w)
+        most_w = np.maximum(risk.extra_w[common], self._over_cap_in_slice_w(common))
         return float((most_w - risk.expected_w[common]).max(initial=0))
+
+    def failed_slices_w(self, scope: int) -> float:
+        """The same for as many such caps as may fail together. Their slices' tops can coincide."""
+        draws, risk = self._envelope.draws, self.at(self._envelope.standing.now).risk
+        if not draws.sliced[common := risk.common(scope)].any():
+            return 0.0
+        in_slice_w = self._over_cap_in_slice_w(common) * (1 + draws.overshoot)
+        beyond_w = np.maximum(risk.extra_w[common], in_slice_w) - risk.expected_w[common]
+        return likely_failures_w(beyond_w, np.broadcast_to(risk.chance, draws.sliced.shape)[common])
+
+    def _over_cap_in_slice_w(self, servers: Ints) -> Floats:
+        draws = self._envelope.draws
+        return (draws.high_w[servers] - self._envelope.top_cap_w[servers]) * draws.sliced[servers]
 
     @derived
     def late_w(self) -> Floats:

@@ -81,3 +81,7 @@ class ServerTerms(ABC):
     def sudden_failure_w(self, scope: int) -> float | None:
         """What one failed cap can add, if no time is left to make up for it. Otherwise None."""
         return None
+
+    def failed_slices_w(self, scope: int) -> float:
+        """What failed caps can add at an instant, since slices are then taller than their mean."""
+        return 0.0

@@ -15,6 +15,7 @@ from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.history import ScopeSecond
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import Phase
 
 
 def rack_baseline_w(snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask) -> float:
@@ -22,6 +23,8 @@ def rack_baseline_w(snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held:
     inventory = snapshot.inventory
     free = snapshot.run & (snapshot.cap_w + 1 > snapshot.free_high_w)
     counted = snapshot.controlled & snapshot.staying & (free | held[inventory.hall])
+    # A job that waits for its launch may have a figure in the table, but has drawn nothing here.
+    counted &= (snapshot.phase >= Phase.RUNNING.value) | snapshot.allocations.unregistered
     each_w = np.where(counted, loads.as_read_w(snapshot, held), snapshot.estimate_w)
     return inventory.total(each_w, scope)
 

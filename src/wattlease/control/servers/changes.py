@@ -232,17 +232,21 @@ class Changes:
         self._sampled_at[fresh] = heard[fresh]
         return fresh
 
-    def prove_caps(self, servers: Ints, draw_w: Floats, low_w: Floats, period_s: Floats) -> None:
+    def prove_caps(
+        self, servers: Ints, draw_w: Floats, low_w: Floats, period_s: Floats, edge_w: Floats
+    ) -> None:
         """A reading proves a cap only if the job would not have given it with no cap.
 
         A draw under the cap shows only that the job wants no more at the moment. So does a draw at
         the cap, if that is also `low_w`, the bottom of the job's swing. Such a cap is proved only
-        once it has stood for the swing's whole `period_s`.
+        once it has stood for the swing's whole `period_s`. A slice passes any cap on its way up and
+        down, so a reading there counts only if `edge_w`, the draw with no cap, is well over it.
         """
         cap_w = self._cap_w[servers]
         pinned = np.abs(draw_w - cap_w) <= cap_w * self._misread
         outlasted = self._sampled_at[servers] > np.maximum(self.at[servers], self._since) + period_s
         pinned &= outlasted | (np.abs(low_w - cap_w) > 2 * cap_w * self._misread)
+        pinned &= edge_w > cap_w * (1 + 2 * self._misread)
         self.proved_cap_w[servers[pinned]] = cap_w[pinned]
 
     def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:
@@ -418,7 +422,9 @@ class Changes:
         self.capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.
         ran = ran[at] | (standing.running[at] & (from_w > to_w + 1))
-        was_w = draws[at].level_w(from_w.astype(np.float32), ran)
+        # A rating is the longest that a cap takes, so a raise that is taken back may be over.
+        top_w = np.maximum(from_w, self._cap_w[at] * ((to_w < self._cap_w[at]) & ~lapsed))
+        was_w = draws[at].level_w(top_w.astype(np.float32), ran)
         # Its meter may be ahead of what has been learned of its job.
         outgrown = ran & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
         was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)

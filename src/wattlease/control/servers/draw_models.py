@@ -14,6 +14,7 @@ from wattlease.control.frozen import freeze
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
+from wattlease.control.servers.shown_draws import NONE_SHOWN, ShownDraws
 from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
@@ -41,6 +42,7 @@ class JobWants(NamedTuple):
     units: Units
     seen: _Swing
     most: _Swing
+    shown: ShownDraws = NONE_SHOWN
 
     def hold_for(self, units: Units, now: LeaseTime) -> bool:
         return units is self.units and now - self.at <= RELEARN_S
@@ -55,6 +57,19 @@ class JobWants(NamedTuple):
         for swing in (seen, most):
             swing.high_w[at] = np.maximum(swing.high_w[at], smoothed.top_w)
         return self._replace(seen=freeze(seen), most=freeze(most))
+
+    def with_shown(self, shown: ShownDraws, peak_w: Floats) -> "JobWants":
+        """With each swing moved up so that its top is no lower than its meter has shown."""
+        if not (told := shown.top_w > 0).any():
+            return self._replace(shown=shown)
+        at = shown.servers[told]
+        top_w = np.minimum(shown.top_w[told], peak_w[at])
+        seen, most = (_Swing(x.low_w.copy(), x.high_w.copy()) for x in (self.seen, self.most))
+        for swing in (seen, most):
+            growth = np.maximum(top_w / swing.high_w[at], 1)
+            swing.low_w[at] *= growth
+            swing.high_w[at] *= growth
+        return self._replace(seen=freeze(seen), most=freeze(most), shown=shown)
 
 
 def learn_wants(

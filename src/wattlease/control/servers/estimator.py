@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask, between, select
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
@@ -21,6 +21,7 @@ from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.occupancy import Occupancy, SchedulerReport
 from wattlease.control.servers.overheads import OverheadCurve
 from wattlease.control.servers.profiles import Profiles
+from wattlease.control.servers.shown_draws import NONE_SHOWN
 from wattlease.control.servers.smoothed import NONE_SMOOTHED, SmoothedServers
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import Muster, Standing, found_off
@@ -152,6 +153,12 @@ class Estimator:
         else:
             wants = learn_wants(self._profiles, allocations, table, measured, standing.now)
             wants = wants.with_troughs(self._smoothed)
+            shown, unwatched = (
+                last.wants.shown if last else NONE_SHOWN,
+                standing.current & ~measured,
+            )
+            shown = shown.after(standing, table, unwatched, wants.most.high_w, self._site)
+            wants = wants.with_shown(shown, self._inventory.peak_w)
         sliced, draw_w = allocations.duty > 0, table.readings["draw_w"]
         failing = self._changes.failing(standing, wants.seen.low_w, sliced, draw_w)
         conditions = ServerConditions.of(standing, failing, allocations, table)
@@ -235,7 +242,8 @@ class Estimator:
         profiles, workload = self._profiles, self._allocations.workload[at]
         period_s = (profiles.swing_period_s * (profiles.swing > 0))[workload]
         draw_w = self._server_table.readings["draw_w"][at]
-        changes.prove_caps(at, draw_w, models.likely.low_w[at], period_s)
+        free_w = self._on_edges_w(standing, models.likely, at)
+        changes.prove_caps(at, draw_w, models.likely.low_w[at], period_s, free_w)
         # Anywhere between what it was seen to draw and what it may, a reading shows no error.
         seen_w = (mean_w - between(mean_w, usual_w, level_w))[at]
         if (stray := self._allocations.unregistered).any():
@@ -245,6 +253,18 @@ class Estimator:
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
         swing_w = draws.swing_w(cap_w, standing.running)[at]
         changes.learn_errors(at, seen_w - np.sign(seen_w) * swing_w, draws.capless)
+
+    def _on_edges_w(self, standing: Standing, likely: Draws, servers: Ints) -> Floats:
+        """The least that each would read with no cap, if read off the top of a slice. Else NEVER."""
+        free_w = np.full(len(servers), NEVER)
+        if (slicing := likely.sliced[servers] & ~standing.running[servers]).any():
+            at = servers[slicing]
+            draws, peak_w = likely[at], self._inventory.peak_w[at]
+            shown_s = self._server_table.readings["stopped_s"][at] - self._site.ratings.meter_lag_s
+            there_w = draws.stopped_w(peak_w) + draws.above_mean_w(peak_w, shown_s)
+            least_w = there_w - (draws.high_w - draws.low_w) / 2
+            free_w[slicing] = np.where(there_w < draws.running_w(peak_w) - 1, least_w, NEVER)
+        return free_w
 
     def _snapshot(
         self, envelope: Envelope, likely: Draws, measured: Mask, estimate_w: Floats
