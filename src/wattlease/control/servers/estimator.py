@@ -255,7 +255,7 @@ class Estimator:
         changes.learn_errors(at, seen_w - np.sign(seen_w) * swing_w, draws.capless)
 
     def _on_edges_w(self, standing: Standing, likely: Draws, servers: Ints) -> Floats:
-        """The least that each would read with no cap, if read off the top of a slice. Else NEVER."""
+        """The least that each would read with no cap, if read off a slice's top. Else NEVER."""
         free_w = np.full(len(servers), NEVER)
         if (slicing := likely.sliced[servers] & ~standing.running[servers]).any():
             at = servers[slicing]
