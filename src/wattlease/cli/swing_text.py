@@ -49,6 +49,8 @@ def held_down_by(holders: "list[OfferHolder]") -> list[tuple[str, str]]:
 
 
 def _cure(holder: "OfferHolder") -> str:
+    if holder.needs_ramp_mw_per_s is None and (gap_mw := holder.needs_slice_gap_mw):
+        return f"its type of server is sliced only with `slice_gap_mw = {gap_mw:g}`"
     if holder.needs_ramp_mw_per_s is None:
         return CURES[holder.cause]
     return (

@@ -59,3 +59,5 @@ class OfferHolder(Struct, frozen=True):
     """About how much more would be on offer if it could be capped and sliced."""
     needs_ramp_mw_per_s: float | None
     """The lowest ramp limit under which it could be stopped, if the site's is too low."""
+    needs_slice_gap_mw: float | None = None
+    """The `slice_gap_mw` under which its servers would be sliced, if the site's is too low."""

@@ -21,6 +21,7 @@ from wattlease.control.power.floors import Floor
 from wattlease.control.power.parking import Rates
 from wattlease.control.power.rehearsal import once_measured
 from wattlease.control.ramp.book import RampBook
+from wattlease.control.ramp.ripple import gap_claim_w
 from wattlease.control.ramp.swings import free_swings
 from wattlease.control.ramp_limit import fall_pace_w_per_s
 from wattlease.control.scopes import WHOLE_SITE
@@ -68,7 +69,7 @@ class DeclaredReports:
     def agenda(self) -> Agenda:
         """With nothing promised, and no stop measured."""
         view, site = self._view(), self._allocations.inventory.site
-        pace_w_per_s = self._book.sure_w_per_s(free_swings(view, 0.0))
+        pace_w_per_s = self._book.sure_w_per_s(free_swings(view, 0.0), gap_claim_w(view))
         rates = Rates(sure_gb_per_s(site, len(site.stores)), pace_w_per_s)
         return Agenda(FloorCache(view, rates, lambda _: (), lambda: ()), (), (), 0.0)
 

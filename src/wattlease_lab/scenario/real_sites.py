@@ -39,7 +39,7 @@ def is_site_file(path: Path) -> bool:
 
 
 def scenario_like(site: Site, servers: int | None = None) -> Scenario:
-    """With `servers`, the counts of servers and the two rates are all scaled alike."""
+    """With `servers`, the counts of servers and the rates are all scaled alike."""
     scale = (servers or len(site.servers)) / len(site.servers)
     kinds = dict(_server_groups(site, scale))
     workloads = tuple(
@@ -56,6 +56,7 @@ def scenario_like(site: Site, servers: int | None = None) -> Scenario:
         storage_gb_per_s=site.storage_gb_per_s * scale,
         smooth=site.smooth,
         ramp_mw_per_min=site.ramp_mw_per_min and site.ramp_mw_per_min * scale,
+        slice_gap_mw=site.slice_gap_mw and site.slice_gap_mw * scale,
     )
     jobs = tuple(job for kind in kinds.values() for job in _jobs(kind, workloads, layout.halls))
     physics = PhysicsSettings(**asdict(site.ratings), slice_overshoot=site.slice_overshoot)

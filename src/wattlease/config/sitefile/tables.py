@@ -19,6 +19,7 @@ Table = TypeVar("Table", bound=Struct)
 _PARSERS: dict[str, Callable[[str], float]] = {
     "_mw_per_s": lambda text: quantities.watts_per_s(text) / 1e6,
     "_mw_per_min": lambda text: quantities.watts_per_min(text) / 1e6,
+    "_gap_mw": lambda text: quantities.watts(text) / 1e6,
     "_gb_per_s": quantities.gigabytes_per_s,
     "_mb_per_s": lambda text: quantities.gigabytes_per_s(text) * 1e3,
     "_w": quantities.watts,

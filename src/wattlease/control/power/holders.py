@@ -7,8 +7,10 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Mask, excess
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.traits import leaves_too_deep_a_gap
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobSpec
+from wattlease.model.slice_gaps import needed_mw
 from wattlease.model.slices import LARGEST_PULSE, LEAST_RUN
 from wattlease.model.swing_views import HolderCause, OfferHolder
 
@@ -36,7 +38,9 @@ def holders(
             ramp_w = _ramp_needed_w(job.spec, float(capped_w[row]))
             fits = ramp_w <= ramp_limit.largest_step_w(inventory.site)
             figures = int(units.size[row]), float(held_w[row]) / 1e6, None if fits else ramp_w / 1e6
-            found.append(OfferHolder(job.spec.external or job.id, cause, *figures))
+            too_deep = cause == "too_large" and leaves_too_deep_a_gap(job.spec, inventory.site)
+            gap_mw = needed_mw(inventory.site) if too_deep else None
+            found.append(OfferHolder(job.spec.external or job.id, cause, *figures, gap_mw))
     return found[:MOST_NAMED]
 
 

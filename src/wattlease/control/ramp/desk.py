@@ -23,7 +23,7 @@ from wattlease.control.ramp.queue import (
     line_up,
     waits_for_slices_to_end,
 )
-from wattlease.control.ramp.ripple import SiteRipple, Troughs, lasting_claim_w
+from wattlease.control.ramp.ripple import SiteRipple, Troughs, gap_claim_w, lasting_claim_w
 from wattlease.control.ramp.saves import SHARE, SaveClaims
 from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
 from wattlease.control.ramp.starts import StartClaims
@@ -74,6 +74,8 @@ class RampDesk:
         self._retried = RetriedCaps(inventory.count, book.since)
         self._troughs = Troughs(1 + self._raise_s)
         self._answering_w = 0.0
+        self._unclaimed_gap_w = 0.0
+        """What more slices could add to the claim for a gap."""
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
@@ -163,7 +165,7 @@ class RampDesk:
 
     def free_for_slices_w(self, now: LeaseTime) -> float:
         """What the booked rises leave for a probe."""
-        return self.book.free_w(now, self._answering_w)
+        return self.book.free_w(now, self._answering_w) - self._unclaimed_gap_w
 
     def room_for_slices_w(self, least_w: float, now: LeaseTime) -> float:
         """What a probe's slices may add to the ripple. If it is under `least_w`, new saves wait."""
@@ -174,11 +176,14 @@ class RampDesk:
 
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        return self.book.sure_w_per_s(self._free_swings(snapshot), lasting_claim_w(snapshot))
+        claim_w = lasting_claim_w(snapshot) + gap_claim_w(snapshot)
+        return self.book.sure_w_per_s(self._free_swings(snapshot), claim_w)
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
         """The room in a second that a probe is sure to find, sooner or later."""
-        return self.book.sure_w_per_s(self._free_swings(snapshot)) / SUSTAINED
+        return (
+            self.book.sure_w_per_s(self._free_swings(snapshot), gap_claim_w(snapshot)) / SUSTAINED
+        )
 
     def _free_swings(self, snapshot: SiteSnapshot) -> Swings:
         return free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
@@ -192,6 +197,7 @@ class RampDesk:
         swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
         ripple = SiteRipple(snapshot, run, self.stray_step_w)
         self._answering_w = ripple.answering_w
+        self._unclaimed_gap_w = max(gap_claim_w(snapshot) - ripple.gap_w, 0.0)
         standing = StandingClaims(
             swings.claim,
             self._troughs.claim_w(ripple, snapshot.now),

@@ -43,7 +43,7 @@ def _silent_slices_need_others(ripple: SiteRipple, snapshot: SiteSnapshot) -> bo
     """No order ends the slices of silent servers, and by themselves these would pass the limit."""
     inventory = snapshot.inventory
     resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
-    return ripple.unanswering_w > snapshot.slices_room_w + resume_w
+    return ripple.unanswering_w > snapshot.slices_room_w + resume_w + inventory.gap_w
 
 
 def is_outgrown(ripple: SiteRipple, snapshot: SiteSnapshot) -> bool:

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask, largest_sum
 from wattlease.control.groups import Groups
 from wattlease.control.plan.doubts import (
     doubts_w,
@@ -27,6 +27,7 @@ from wattlease.control.plan.raises import Raises
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model import slice_gaps
 from wattlease.model.leases import STUCK
 from wattlease.model.slices import PERIOD_S, SLOT_S
 from wattlease.model.timing import LeaseTime
@@ -132,7 +133,20 @@ class SiteRipple:
         """Its troughs and its peaks: as the bounds take silent servers, and under each doubt."""
         truths_w = np.array([self._heard_shapes_w + x for x in (0.0, *(self._doubts_w or (0, 0)))])
         blur_w = self._blur_w if truths_w.any() else 0.0
-        return truths_w.min(axis=(1, 2)), truths_w.max(axis=(1, 2)) + blur_w + self._stuck_w
+        troughs_w = truths_w.min(axis=(1, 2)) - self.gap_w
+        return troughs_w, truths_w.max(axis=(1, 2)) + blur_w + self._stuck_w
+
+    @cached_property
+    def gap_w(self) -> float:
+        """What is kept for the deepest gap that the rest of the fault budget could still open."""
+        snapshot, inventory = self._snapshot, self._snapshot.inventory
+        if not (inventory.gap_w and self.slicing.any()):
+            return 0.0
+        site, lost = inventory.site, self.slicing & snapshot.silent
+        pulses_w = np.array([slice_gaps.pulse_w(kind, site) for kind in site.server_types])
+        left = max(inventory.silent_budget - int(lost.sum()), 0)
+        gap_w = largest_sum(pulses_w[inventory.type[self.slicing & ~lost]], left)
+        return min(max(gap_w - slice_gaps.excess_w(site), 0.0), inventory.gap_w)
 
     @cached_property
     def doubt_w(self) -> float:
@@ -209,7 +223,9 @@ class SiteRipple:
         """For the ripple and one rise together."""
         snapshot = self._snapshot
         widest_w = float(snapshot.units.sum(snapshot.step_w).max(initial=self._stray_step_w))
-        return ramp_limit.step_beside_w(snapshot.inventory.site, widest_w + self._blur_w)
+        return ramp_limit.step_beside_w(
+            snapshot.inventory.site, widest_w + self._blur_w + self.gap_w
+        )
 
     @cached_property
     def _blur_w(self) -> float:
@@ -242,6 +258,12 @@ class Troughs:
         self._troughs_w, peaks_w = ripple.extremes_w
         lowest_w = np.min([self._troughs_w, *(each_w for _, each_w in self._ended)], axis=0)
         return float((peaks_w - lowest_w).max())
+
+
+def gap_claim_w(snapshot: SiteSnapshot) -> float:
+    """The most that a gap will claim, once the jobs that are there now are sliced."""
+    gap_w = snapshot.inventory.gap_w
+    return gap_w and gap_w * bool((snapshot.draws.sliced & snapshot.allocations.pausable).any())
 
 
 def lasting_claim_w(snapshot: SiteSnapshot) -> float:

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
+from wattlease.model import slice_gaps
 from wattlease.model.api import EventRequest, GetOffer
 from wattlease.model.rollout import ControlZone
-from wattlease.model.site import SILENT_SHARE, Site
+from wattlease.model.site import Site
 
 
 class Inventory:
@@ -18,7 +19,9 @@ class Inventory:
         self.site = site
         self.count = len(site.servers)
         self.halls = len(site.halls)
-        self.silent_budget = int(self.count * SILENT_SHARE + 1e-9)
+        self.silent_budget = site.silent_budget
+        self.gap_w = slice_gaps.kept_free_w(site)
+        """Of the ramp limit: what is kept for the worst gap in the slices."""
         self.names = site.column("name")
         self.ratings = site.ratings
         """The site's, but that caps count as slow as they have been seen to be."""

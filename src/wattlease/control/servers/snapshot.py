@@ -335,14 +335,15 @@ class SiteSnapshot:
 
     @derived
     def slices_room_w(self) -> float:
-        """What slices may have of the ramp limit, beside the widest step and one resume."""
+        """What slices may have of the ramp limit, beside the widest step, a resume and a gap."""
         return self.room_beside_w(self.units.sum(self.step_w))
 
     def room_beside_w(self, job_steps_w: Floats) -> float:
         inventory = self.inventory
         widest_w = float(job_steps_w.max(initial=self.stray_step_w))
         resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
-        return max(ramp_limit.step_beside_w(inventory.site, widest_w) - resume_w, 0.0)
+        room_w = ramp_limit.step_beside_w(inventory.site, widest_w + inventory.gap_w)
+        return max(room_w - resume_w, 0.0)
 
     @derived
     def busy_w(self) -> Floats:

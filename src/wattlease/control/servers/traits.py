@@ -8,6 +8,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.model.jobs import JobSpec, PauseMode
 from wattlease.model.site import Site
+from wattlease.model.slice_gaps import unsliced_types
 from wattlease.model.slices import pattern_of
 
 LARGE_UNIT = 65
@@ -71,6 +72,11 @@ def is_too_large_to_slice(spec: JobSpec, site: Site) -> bool:
     return _least_step_w(spec, site) > ramp_limit.largest_pulse_w(site)
 
 
+def leaves_too_deep_a_gap(spec: JobSpec, site: Site) -> bool:
+    kind = site.type_named[site.workload_named[spec.workload].server_type]
+    return spec.pause == "slice" and kind in unsliced_types(site)
+
+
 def is_too_large_to_stop(spec: JobSpec, site: Site) -> bool:
     """Ranks wait for each other, so a gang comes back in one step however it is resumed."""
     most_w = min(ramp_limit.largest_step_w(site), ramp_limit.largest_dip_w(site))
@@ -78,6 +84,10 @@ def is_too_large_to_stop(spec: JobSpec, site: Site) -> bool:
 
 
 def can_pause_together(parts: Sequence[JobSpec], site: Site) -> bool:
+    return _fit_together(parts, site) and not any(leaves_too_deep_a_gap(x, site) for x in parts)
+
+
+def _fit_together(parts: Sequence[JobSpec], site: Site) -> bool:
     """The parts of a job stop and resume together, so it is their sum that must fit the ramp."""
     sliced = any(part.pause == "slice" for part in parts)
     most_w = ramp_limit.largest_pulse_w(site) if sliced else ramp_limit.largest_step_w(site)
@@ -90,11 +100,11 @@ def has_slices(parts: Iterable[JobSpec], site: Site) -> bool:
 
     A server that has no lease and cannot cap slices its job by itself, which stalls all its ranks.
     That must not happen to a job whose return from a stall would break the ramp limit, nor to a
-    large one that the leader itself would never slice.
+    large one that is too tall for the leader to slice.
     """
     whole = [part for part in parts if not part.tenants]  # A shared server has other jobs too.
     if sum(part.servers for part in whole) >= LARGE_UNIT:
-        return can_pause_together(whole, site)
+        return _fit_together(whole, site)
     return sum(_least_step_w(part, site) for part in whole) <= ramp_limit.largest_step_w(site)
 
 
@@ -107,7 +117,9 @@ def traits_of(
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     save_s = spec.pause_s / min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
     stoppable = not (spec.full_speed or is_too_large_to_stop(spec, site))
-    gentle = not (pattern and is_too_large_to_slice(spec, site))
+    gentle = not (
+        pattern and (is_too_large_to_slice(spec, site) or leaves_too_deep_a_gap(spec, site))
+    )
     if pattern and began_under and began_under is not site:
         gentle &= has_slices([spec], began_under)
     movable = stoppable and means.leave and spec.checkpoint != "none" and not spec.external
