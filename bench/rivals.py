@@ -1,6 +1,6 @@
 """Unmodified jobs: ours beside capping, freezing and slicing at random phases, on the same seeds.
 
-python bench/rivals.py [rated thin real queued real-calm] [--runs 5] [--at-once 1] [--rivals-only]
+python bench/rivals.py [rated rated-gaps thin ...] [--runs 5] [--at-once 1] [--rivals-only]
 
 Where a scenario takes the whole offer, this gives the megawatts that each can hold. Otherwise it
 gives the throughput that each loses. Ours is a drill, and is promised beforehand. The rivals are
@@ -13,7 +13,7 @@ from functools import partial
 import policies
 import shared
 
-NAMES = "rated", "thin", "real", "queued", "real-calm"
+NAMES = "rated", "rated-gaps", "thin", "real", "queued", "real-calm"
 RIVALS = policies.POLICIES | {"slice by priority": policies.slice_by_priority}
 
 

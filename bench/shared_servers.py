@@ -2,7 +2,7 @@
 
     python bench/shared_servers.py [exclusive shared chained] [--runs 3] [--scale 0.125]
 
-The site is `rated`, scaled down, in the simulator, and the Slurm adapter's own registry tells it of
+The site is `rated-gaps`, scaled down and simulated. The Slurm adapter's own registry tells it of
 the jobs. `shared` adds three one-node jobs to every server, which come and go. In `chained` each
 gang also reaches into the next one's first server, which ties whole halls together. At the end the
 whole offer is taken, and must be kept while the jobs go on changing.
@@ -121,7 +121,7 @@ def main():
     parser.add_argument("--at-once", type=shared.positive, default=3)
     given = parser.parse_args()
     scenarios = [
-        miniature(shared.scenario_named("rated", name=layout, seed=seed), given.scale)
+        miniature(shared.scenario_named("rated-gaps", name=layout, seed=seed), given.scale)
         for seed in shared.seeds(given)
         for layout in given.layouts
     ]

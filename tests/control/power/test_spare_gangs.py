@@ -22,7 +22,7 @@ JUST_UNDER_CAPS_MW = 0.823
 pytestmark = pytest.mark.full
 
 
-def site_of_gangs(pairs=94, lone=12, halls=1, ramp_w=RAMP_W):
+def site_of_gangs(pairs=94, lone=12, halls=1, ramp_w=RAMP_W, gap_mw=None):
     """No job can be parked in time. Stops are measured under a loose ramp limit, for speed."""
     groups = [each for each in ((lone, 1), (pairs, 2)) if each[0]]
     jobs = tuple(JobGroup("work", *each, pause="default", checkpoint_gb=1e4) for each in groups)
@@ -30,7 +30,7 @@ def site_of_gangs(pairs=94, lone=12, halls=1, ramp_w=RAMP_W):
     live = LiveSite(2 * pairs + lone, changeable=True, jobs=jobs, layout=layout)
     while not live.status().steady:
         live.wait(1)
-    assert live.apply(ramp_mw_per_s=ramp_w / 1e6).applied
+    assert live.apply(ramp_mw_per_s=ramp_w / 1e6, slice_gap_mw=gap_mw).applied
     live.wait(11)
     return live
 
@@ -67,9 +67,9 @@ def test_no_floor_rises_as_the_one_server_jobs_go():
         assert floors_w.max() - floors_w[0] < 10  # The covers for meters and caps move by watts.
 
 
-def steepest_rise_of_a_kept_booking_w(ending, limit_mw=None):
+def steepest_rise_of_a_kept_booking_w(ending, limit_mw=None, gap_mw=None):
     """It is of the whole offer unless a limit is given. These jobs end before it begins."""
-    live = site_of_gangs()
+    live = site_of_gangs(gap_mw=gap_mw)
     terms = {"notice_s": 8, "hold_s": 25}
     if limit_mw:
         event = live.event("e", 14, limit_mw=limit_mw, **terms)
@@ -87,6 +87,10 @@ def steepest_rise_of_a_kept_booking_w(ending, limit_mw=None):
 )
 def test_a_booking_and_the_ramp_limit_are_kept_though_jobs_end_first(ending, limit_mw):
     assert steepest_rise_of_a_kept_booking_w(ending, limit_mw) <= RAMP_W
+
+
+def test_by_default_all_the_gangs_of_one_phase_may_end_before_a_deep_booking():
+    assert steepest_rise_of_a_kept_booking_w(jobs_of_one_phase, gap_mw=0.0) <= RAMP_W
 
 
 @pytest.mark.parametrize("ending", [lone_jobs, jobs_of_one_phase])

@@ -17,6 +17,7 @@ from wattlease.control.servers.ripple import SLOTS, Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import StopsMeasured
 from wattlease.ledger.stops import Samples, StopSample, stop_kind
+from wattlease.model import slice_gaps
 from wattlease.model.leases import Phase
 from wattlease.model.tasks import MeasureStop, StopMeasured
 from wattlease.model.timing import LeaseTime
@@ -333,7 +334,7 @@ def _even(
 
     Any of them may turn out to give nothing, and so leave a gap. No choice of them can rise by more
     than the peak of them all. Many small jobs need less: each workload is even by itself, and there
-    is room for the gaps that chance would leave within them.
+    is room for the gaps that chance would leave within them, and for the one that a fault could.
     """
     rows, draws, units = rows[: 2 * _at_once(snapshot)], snapshot.draws, snapshot.units
     rated = draws.as_rated
@@ -344,13 +345,15 @@ def _even(
     chosen: list[int] = []
     total_w = np.zeros(SLOTS)
     all_w = squares = needed_w = 0.0
+    site, tallest_w = snapshot.inventory.site, (pulses.height_w / units.size[rows]).max()
+    gap_w = max(float(tallest_w) * site.silent_budget - slice_gaps.excess_w(site), 0.0)
     for row, workload, height_w, each_w in zip(
         rows.tolist(), workloads, pulses.height_w.tolist(), pulses.each_w(), strict=True
     ):
         ripples_w[workload] += each_w
         uneven_w = float(np.ptp(ripples_w, axis=1).sum()) + (squares + height_w**2) ** 0.5
         pulse_w = each_w - each_w.min()
-        with_it_w = min(float((total_w + pulse_w).max()), uneven_w)
+        with_it_w = min(float((total_w + pulse_w).max()), uneven_w + gap_w)
         if with_it_w > room_w:
             ripples_w[workload] -= each_w
             continue

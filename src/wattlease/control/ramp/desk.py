@@ -74,8 +74,6 @@ class RampDesk:
         self._retried = RetriedCaps(inventory.count, book.since)
         self._troughs = Troughs(1 + self._raise_s)
         self._answering_w = 0.0
-        self._unclaimed_gap_w = 0.0
-        """What more slices could add to the claim for a gap."""
         self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
@@ -165,7 +163,7 @@ class RampDesk:
 
     def free_for_slices_w(self, now: LeaseTime) -> float:
         """What the booked rises leave for a probe."""
-        return self.book.free_w(now, self._answering_w) - self._unclaimed_gap_w
+        return self.book.free_w(now, self._answering_w)
 
     def room_for_slices_w(self, least_w: float, now: LeaseTime) -> float:
         """What a probe's slices may add to the ripple. If it is under `least_w`, new saves wait."""
@@ -181,9 +179,7 @@ class RampDesk:
 
     def sure_room_w(self, snapshot: SiteSnapshot) -> float:
         """The room in a second that a probe is sure to find, sooner or later."""
-        return (
-            self.book.sure_w_per_s(self._free_swings(snapshot), gap_claim_w(snapshot)) / SUSTAINED
-        )
+        return self.book.sure_w_per_s(self._free_swings(snapshot)) / SUSTAINED
 
     def _free_swings(self, snapshot: SiteSnapshot) -> Swings:
         return free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
@@ -197,7 +193,6 @@ class RampDesk:
         swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
         ripple = SiteRipple(snapshot, run, self.stray_step_w)
         self._answering_w = ripple.answering_w
-        self._unclaimed_gap_w = max(gap_claim_w(snapshot) - ripple.gap_w, 0.0)
         standing = StandingClaims(
             swings.claim,
             self._troughs.claim_w(ripple, snapshot.now),

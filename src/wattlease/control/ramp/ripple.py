@@ -12,7 +12,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, largest_sum
+from wattlease.control.arrays import Floats, Ints, Mask, excess, largest_sum
 from wattlease.control.groups import Groups
 from wattlease.control.plan.doubts import (
     doubts_w,
@@ -142,11 +142,14 @@ class SiteRipple:
         snapshot, inventory = self._snapshot, self._snapshot.inventory
         if not (inventory.gap_w and self.slicing.any()):
             return 0.0
-        site, lost = inventory.site, self.slicing & snapshot.silent
-        pulses_w = np.array([slice_gaps.pulse_w(kind, site) for kind in site.server_types])
-        left = max(inventory.silent_budget - int(lost.sum()), 0)
-        gap_w = largest_sum(pulses_w[inventory.type[self.slicing & ~lost]], left)
-        return min(max(gap_w - slice_gaps.excess_w(site), 0.0), inventory.gap_w)
+        site, at = inventory.site, np.flatnonzero(self.slicing)
+        tops_w = np.minimum(snapshot.cap_w[at], snapshot.draws.high_w[at])
+        pulses_w = excess(tops_w * (1 + site.slice_overshoot) - inventory.idle_w[at])
+        lost = snapshot.silent[at]
+        gap_w = largest_sum(pulses_w[~lost], max(inventory.silent_budget - int(lost.sum()), 0))
+        # A trough cannot lose more slices than run in it.
+        in_trough_w = float((pulses_w * snapshot.draws.duty[at]).sum() + self.shapes_w[0].min())
+        return max(min(gap_w, in_trough_w) - slice_gaps.excess_w(site), 0.0)
 
     @cached_property
     def doubt_w(self) -> float:
