@@ -13,11 +13,11 @@ from tests.known.marks import known, setting_up
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
 
-@known("the slices that are still to end leave a gap, and no leader hears of it before it shows")
+@known("the site allows any gap, and its target needs the slices until the window's last moment")
 @pytest.mark.parametrize("after_s", [-1, 0.5])
-def test_the_ramp_limit_holds_when_sliced_servers_crash_as_a_window_ends(after_s):
+def test_the_ramp_limit_holds_after_a_window_on_a_site_that_allows_gaps(after_s):
     with setting_up():
-        live = site_of_gangs(pairs=0, lone=100, ramp_w=RAMP_W)
+        live = site_of_gangs(pairs=0, lone=100, ramp_w=RAMP_W, gap_mw=None)
         _, end_s = take_whole_offer(live)
         wait_until(live, end_s + after_s)
         for name in of_one_phase(live):

@@ -38,11 +38,11 @@ def unsliced_types(site: Site) -> list[ServerType]:
     """Types with lower slices have the first claim on the gap that fits."""
     if site.slice_gap_mw is None:
         return []
+    most_w = DEEPEST_GAP * site.ramp_mw_per_s * 1e6 + excess_w(site)
     sliced: list[ServerType] = []
     unsliced: list[ServerType] = []
     for kind in sorted(site.server_types, key=lambda x: (pulse_w(x, site), x.name)):
-        fits = _needed_w([*sliced, kind], site) <= site.ramp_mw_per_s * 1e6 + excess_w(site) + 1
-        (sliced if fits else unsliced).append(kind)
+        (sliced if _worst_gap_w([*sliced, kind], site) <= most_w + 1 else unsliced).append(kind)
     return unsliced
 
 
@@ -54,8 +54,9 @@ def kept_free_w(site: Site) -> float:
 
 
 def needed_mw(site: Site) -> float:
-    """The least `slice_gap_mw`, in whole kilowatts, under which every type is sliced."""
-    return ceil(_needed_w(site.server_types, site) / 1e3) / 1e3
+    """The least `slice_gap_mw`, in whole kilowatts, under which gaps cost the site nothing."""
+    gap_w = _worst_gap_w(site.server_types, site)
+    return ceil((site.ramp_mw_per_s * 1e6 + gap_w) / 1e3) / 1e3
 
 
 def warnings(site: Site) -> Iterator[str]:
@@ -64,10 +65,6 @@ def warnings(site: Site) -> Iterator[str]:
             f"jobs on servers of type {', '.join(names)} are not sliced, since losing some could "
             f"break the ramp limit: if the grid allows that, set slice_gap_mw = {needed_mw(site):g}"
         )
-
-
-def _needed_w(kinds: Iterable[ServerType], site: Site) -> float:
-    return _worst_gap_w(kinds, site) + (1 - DEEPEST_GAP) * site.ramp_mw_per_s * 1e6
 
 
 def _worst_gap_w(kinds: Iterable[ServerType], site: Site) -> float:

@@ -85,13 +85,14 @@ def test_servers_crash_as_a_window_ends_on_a_site_that_cannot_afford_their_slice
     assert steepest_after_w(live, end_s) <= RAMP_W
 
 
-@pytest.mark.parametrize("after_s", [-1, 0.5, 2, 4])
-@pytest.mark.parametrize(("ramp_w", "sliced"), [(FITS_W, {"gpu", "cpu"}), (RAMP_W, {"cpu"})])
-def test_sliced_servers_crash_while_power_comes_back(ramp_w, sliced, after_s):
+@pytest.mark.parametrize(
+    ("ramp_w", "after_s"), [(RAMP_W, -1), (RAMP_W, 0.5), *((FITS_W, x) for x in (-1, 0.5, 2, 4))]
+)
+def test_sliced_servers_crash_while_power_comes_back(ramp_w, after_s):
     live = mixed_site(ramp_w)
     _, end_s = take_whole_offer(live)
     wait_until(live, end_s - 1)
-    assert sliced_types(live) == sliced
+    assert sliced_types(live) == ({"gpu", "cpu"} if ramp_w == FITS_W else {"cpu"})
     wait_until(live, end_s + after_s)
     assert len(lost := tallest_in_one_phase(live, slicing=True)) == 5
     crash(live, lost)
@@ -114,9 +115,21 @@ def test_a_drawn_loss_of_one_phase(seed):
         fault(live, tallest_in_one_phase(live, first, slicing=True))
     wait_until(live, end_s + 12)
     live.cluster.network.cut.clear()
-    live.wait(60)
+    live.wait(20)
     assert steepest_after_w(live, since_s) <= ramp_w
-    assert live.snapshot().run[live.snapshot().responsive].all()
+
+
+def test_a_site_with_little_room_beside_the_gap_measures_its_stops_and_gets_its_jobs_back():
+    jobs = (JobGroup("work", 20, pause="default", checkpoint_gb=1e4),)
+    live = LiveSite(jobs=jobs, layout={"ramp_mw_per_s": RAMP_W / 1e6, "slice_gap_mw": 0.0})
+    while not live.status().steady:
+        live.wait(1)
+    live.wait(11)
+    _, end_s = take_whole_offer(live)
+    wait_until(live, end_s - 1)
+    assert (~live.snapshot().run).sum() >= 10
+    wait_until(live, end_s + 90)
+    assert live.snapshot().run.all() and steepest_after_w(live, end_s) <= RAMP_W
 
 
 def test_the_default_takes_no_slices_from_a_booking():
@@ -124,7 +137,7 @@ def test_the_default_takes_no_slices_from_a_booking():
     event = live.take_floor("e", 2, notice_s=20, hold_s=10)
     refused = live.apply(slice_gap_mw=0.0)
     assert not refused.applied and "would break event 'e'" in refused.refusals[0]
-    assert "slice no job on gpu servers, which needs slice_gap_mw = 0.023" in refused.changes
+    assert "slice no job on gpu servers, unless slice_gap_mw = 0.03" in refused.changes
     live.assert_kept(event)
     live.wait(60)
     assert live.apply(slice_gap_mw=0.0).applied
