@@ -10,7 +10,7 @@ from tests.config.test_pairs import SHIFTED, SITE, written
 from tests.daemons.rig import small_site
 from wattlease.cli.main import app
 from wattlease.cli.terminal import Exit
-from wattlease.client import Client
+from wattlease.client.blocking import Client
 from wattlease.config import sitefile
 from wattlease.model import api, packing
 from wattlease.model.relay_pairs import pairs_of

@@ -11,7 +11,7 @@ from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, warn
 
 if TYPE_CHECKING:
-    from wattlease.client import Client
+    from wattlease.client.blocking import Client
     from wattlease.model.api import ApplySite
     from wattlease.model.relay_pairs import Pair
     from wattlease.model.site import Site

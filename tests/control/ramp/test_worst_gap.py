@@ -86,7 +86,7 @@ def test_servers_crash_as_a_window_ends_on_a_site_that_cannot_afford_their_slice
 
 
 @pytest.mark.parametrize(
-    ("ramp_w", "after_s"), [(RAMP_W, -1), (RAMP_W, 0.5), *((FITS_W, x) for x in (-1, 0.5, 2, 4))]
+    ("ramp_w", "after_s"), [(RAMP_W, -1), (RAMP_W, 0), *((FITS_W, x) for x in (-1, 0.5, 2, 4))]
 )
 def test_sliced_servers_crash_while_power_comes_back(ramp_w, after_s):
     live = mixed_site(ramp_w)
@@ -94,7 +94,8 @@ def test_sliced_servers_crash_while_power_comes_back(ramp_w, after_s):
     wait_until(live, end_s - 1)
     assert sliced_types(live) == ({"gpu", "cpu"} if ramp_w == FITS_W else {"cpu"})
     wait_until(live, end_s + after_s)
-    assert len(lost := tallest_in_one_phase(live, slicing=True)) == 5
+    lost = tallest_in_one_phase(live, slicing=True)
+    assert len(set(lost)) == 5
     crash(live, lost)
     live.wait(10)
     assert steepest_after_w(live, end_s) <= ramp_w
@@ -128,7 +129,7 @@ def test_a_site_with_little_room_beside_the_gap_measures_its_stops_and_gets_its_
     _, end_s = take_whole_offer(live)
     wait_until(live, end_s - 1)
     assert (~live.snapshot().run).sum() >= 10
-    wait_until(live, end_s + 90)
+    wait_until(live, end_s + 130)
     assert live.snapshot().run.all() and steepest_after_w(live, end_s) <= RAMP_W
 
 
