@@ -104,3 +104,18 @@ def test_a_site_that_was_unsure_as_a_drop_was_accepted_takes_a_share_once_it_is_
     fleet.sites[0].network.cut.clear()
     fleet.wait(30)
     assert fleet.ask(api.AmendEvent("e", 1, drop_mw=0.06)).accepted
+
+
+def test_a_drop_is_answered_though_a_site_is_forced_out_while_it_is_being_refused():
+    fleet = LiveFleet()
+    fleet.cut(0)
+    fleet.wait(15)
+    fleet.cut(1)
+    outcomes = fleet.send(fleet.request(drop_mw=0.15))
+    fleet.wait(0.1)
+    fleet.ask(api.LeaveSite("site-1", force=True))
+    assert not outcomes
+    fleet.wait(10)
+    answer = fleet.ask(api.GetEvent("e"))
+    assert answer.result == "refused" and answer.baseline_range_mw
+    assert isinstance(outcomes[0], bytes)

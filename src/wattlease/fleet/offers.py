@@ -108,7 +108,9 @@ class FleetOffers:
         return stakes | {site: replace(stakes[site], unseen_w=w) for site, w in loads_w.items()}
 
     def _doubt(self, sites: Iterable[str], now: LeaseTime) -> BaselineDoubt:
-        return together(self._sites.contacts[site].baseline_doubt(now) for site in sites)
+        """Of those that are still in the fleet. One can be forced out while talks go on."""
+        contacts = self._sites.contacts
+        return together(contacts[site].baseline_doubt(now) for site in sites if site in contacts)
 
     def fallen_since_w(self, event: EventRecord, stakes: Split) -> float:
         """How much less load a drop would count from now, than when this event was drafted.
