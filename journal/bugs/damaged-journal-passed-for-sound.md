@@ -13,6 +13,6 @@
 **Fix.** `persistence/high_water.py`. The note names the log by a random `application_id`, since an older release may replace the log and leave the note.
 The first draft read the note after opening the log. A backup of a running controller would then have called its log damaged, so the note is read first.
 
-**Cost.** One write of 20 bytes to the page cache for each commit. Damage that comes with a power loss, to writes of the last half minute, can still pass.
+**Cost.** One write of 20 bytes to the page cache for each commit. Damage that comes with a power loss, to writes of the last half minute, could still pass, until [the note was synced](damaged-journal-after-a-power-loss.md).
 
 **Test.** `tests/persistence/test_logdisk.py::test_a_damaged_journal_does_not_pass_for_an_older_log`.

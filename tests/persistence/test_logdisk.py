@@ -1,3 +1,5 @@
+import fcntl
+import os
 import resource
 import sqlite3
 import subprocess
@@ -234,6 +236,25 @@ def test_a_damaged_journal_does_not_pass_for_an_older_log(tmp_path: Path, damage
         data[at] ^= 1
     else:
         del data[len(data) // 2 if damage == "cut short" else 0 :]
+    journal.write_bytes(data)
+    with closing(LogDisk(folder)) as disk:
+        assert (disk.load(), disk.set_aside) == (Stored(), folder / "damaged-1.sqlite")
+
+
+def test_a_damaged_journal_is_seen_after_a_power_loss(tmp_path: Path, monkeypatch) -> None:
+    """Of the note, a power loss leaves only what was written through to the disk."""
+    durable, pwrite = bytearray(), os.pwrite
+
+    def cached(descriptor: int, data: bytes, at: int) -> int:
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC:
+            durable[at : at + len(data)] = data
+        return pwrite(descriptor, data, at)
+
+    monkeypatch.setattr(os, "pwrite", cached)
+    crashed(folder := tmp_path / "crashed")
+    (folder / f"{FILE_NAME}-synced").write_bytes(durable)
+    data = bytearray((journal := folder / f"{FILE_NAME}-wal").read_bytes())
+    data[-100] ^= 1
     journal.write_bytes(data)
     with closing(LogDisk(folder)) as disk:
         assert (disk.load(), disk.set_aside) == (Stored(), folder / "damaged-1.sqlite")

@@ -32,11 +32,15 @@ def read(log: Path) -> dict[int, int]:
 
 
 class HighWater:
-    """Written after each sync and never synced itself, so it may lag but is never ahead."""
+    """Synced after each row and before that is acknowledged, so it covers all that was promised.
+
+    It is never ahead of the log, so a write that a crash cut short raises no false alarm.
+    """
 
     def __init__(self, log: Path, identity: int) -> None:
         self._path, self._identity = _path(log), identity
-        self._file = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+        # A separate call to sync would wait once more for the interpreter's lock.
+        self._file = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
 
     def note(self, row: int) -> None:
         os.pwrite(self._file, _packed(self._identity, row), 0)
