@@ -127,3 +127,15 @@ def test_an_agent_that_knows_of_no_note_voids_it(tmp_path):
     newer.note_cap(700.0, 5.0)
     older.write(60.0)
     assert FileWatchdog(tmp_path / "watchdog").noted_cap() == (0, 0)
+
+
+def test_the_guards_file_keeps_a_time_limit_beside_the_cap(tmp_path):
+    first = FileWatchdog(tmp_path / "watchdog")
+    assert first.noted_limit() == (0, 0)
+    first.write(50.0)
+    first.note_limit(7, 15.5)
+    assert first.noted_cap() == (0, 0)
+    first.note_cap(700.0, 5.0)
+    first.write(60.0)
+    second = FileWatchdog(tmp_path / "watchdog")
+    assert (second.read(), *second.noted_cap(), *second.noted_limit()) == (60, 700, 5, 7, 15.5)

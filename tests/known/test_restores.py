@@ -1,43 +1,36 @@
-"""What a restore still loses, when the witness of it has been lost too."""
+"""What a restore still loses."""
 
-import pytest
 
 from tests.control.jobs.test_restored_promises import BackedUp
+from tests.known.marks import known
 from wattlease.model import api
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its witness is lost")
+
+def restore_after_the_stores_missed(live, happen):
+    live.back_up()
+    for store in live.cluster.stores:
+        store.kill()
+    happen()
+    live.restore(0.1)
+    for store in live.cluster.stores:
+        store.revive()
+    live.wait(30)
 
 
-def test_a_job_keeps_its_time_limit_though_its_agent_restarts_in_the_outage():
+@known("only the lost log knew of its end")
+def test_an_ended_job_does_not_run_again_though_no_store_saw_it_end():
     live = BackedUp(1, jobs=())
-    live.submit("job", pause="never", time_limit_s=80)
-    live.wait(65)
-    live.restore(0.5)
-    live.cluster.servers[0].agent.kill()
-    live.cluster.servers[0].agent.revive()
-    live.wait(50)
+    live.submit("job", 10, pause="never")
+    restore_after_the_stores_missed(live, lambda: live.wait(30))
     assert live.state("job") == "failed"
 
 
-def test_an_ended_job_does_not_run_again_though_the_stores_have_forgotten_it(monkeypatch):
-    monkeypatch.setattr("wattlease.store.witness.ENDED_KEPT", 1)
-    live = BackedUp(1, jobs=())
-    for name in ("first", "second"):
-        live.submit(name, 5, pause="never")
-    live.back_up()
-    live.wait(30)
-    live.restore(40)
-    assert live.state("first") == "failed"
-
-
-def test_a_revoked_token_stays_revoked_though_no_store_answers():
+@known("only the lost log knew of the revocation")
+def test_a_token_stays_revoked_though_no_store_heard_of_it():
     live = BackedUp(1, jobs=())
     for name in "ab":
         live.ask(api.CreateToken(name=name, role="operator", sha256=name * 64))
-    live.back_up()
-    live.ask(api.RevokeToken("b"))
-    for store in live.cluster.stores:
-        store.kill()
-    live.restore(15)
+    live.wait(3)
+    restore_after_the_stores_missed(live, lambda: live.ask(api.RevokeToken("b")))
     access = live.leader.ledger.state.access
     assert "b" * 64 in {*access.doubted, *access.revoked}

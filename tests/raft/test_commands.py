@@ -13,6 +13,7 @@ from wattlease.ledger import entries, state
 from wattlease.persistence import backups
 from wattlease.persistence.logdisk import FILE_NAME, LogDisk, read
 from wattlease.raft import Entry, HardState, Write
+from wattlease.security.tokens import Tokens
 
 SITE = """
 name = "tiny"
@@ -97,6 +98,14 @@ def test_a_live_backup_restores_on_a_new_machine(controller: Controller, tmp_pat
     )
     assert min(ledger.last_token, ledger.last_job) >= 1_000_000
     assert 1005 <= restored.hard_state.term < 2**32
+
+
+def test_an_override_doubts_the_tokens_in_its_controllers_file(controller: Controller) -> None:
+    filed = Tokens.load(controller.folder.parents[1] / "nodes" / "c1" / "tokens.json").hashes
+    command = ["override", *controller.options, "--state", controller.folder, "--accept-loss"]
+    assert run(*command).exit_code == 0
+    ledger = state.decode(read(controller.folder / FILE_NAME).snapshot.data)
+    assert filed and ledger.access.doubted == sorted(filed)
 
 
 def test_the_keys_are_found_by_the_state_folders_name(

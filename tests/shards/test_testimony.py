@@ -43,3 +43,17 @@ def test_it_forgets_the_jobs_that_ended_first_and_no_live_one(monkeypatch):
     tell(store := Witness(MemoryDisk()), 3, dict.fromkeys(range(1, 5), 7))
     tell(store, 3, {}, ended=(4, 2, 3))
     assert (list(store.page(0)), list(store.page(3))) == ([1, 2, 3], [3])
+
+
+def test_of_ends_long_ago_it_keeps_the_numbers_and_no_others(monkeypatch):
+    monkeypatch.setattr("wattlease.store.witness.ENDED_KEPT", 1)
+    store = Witness(disk := MemoryDisk())
+    for job in (3, 1, 6, 2, 5, 9):
+        store.hear(Sync(3, 1, (), ()), [job], fenced=[job])
+    spans = {1: LastHeard(0, True, through=3), 5: LastHeard(0, True, through=6)}
+    assert Witness(disk).page(0) == spans | {9: LastHeard(3, True)}
+    tell(store := Witness(disk), 4, {1: 7})
+    assert {job: (x.ended, x.through) for job, x in store.page(0).items() if job < 5} == {
+        1: (False, 0),
+        2: (True, 3),
+    }

@@ -40,7 +40,7 @@ Whatever the cluster committed after that entry is lost, although it was acknowl
   - so too for reserves and schedules, and a standing limit goes back to the limit that it had then;
   - jobs that were submitted since are gone, unless they run or have a checkpoint;
   - jobs that ended since read as failed, or run again if no store remembers their end;
-  - API tokens made since are gone, and those revoked since work again if no store answers;
+  - API tokens made since are gone, and no other works until the stores have answered;
   - every enrolment token is revoked.
 Running jobs are adopted where they are. No other is started until every server has reported.
 The new history has format {format}, and daemons that cannot read it stop.
@@ -72,19 +72,24 @@ def start_again(
     from wattlease.persistence import backups, genesis
     from wattlease.persistence.logdisk import LogDisk
     from wattlease.raft import Member
+    from wattlease.security.credentials import TOKENS_FILE
     from wattlease.security.keys import load_node_keys
+    from wattlease.security.tokens import Tokens
 
     site, now = load_site(site_file), datetime.now(UTC)
     with explaining_errors():
-        keys, backup = load_node_keys(keys_folder or _keys_for(folder), "controller"), source(now)
+        keys_folder = keys_folder or _keys_for(folder)
+        keys, backup = load_node_keys(keys_folder, "controller"), source(now)
         addresses = {controller.name: controller.address for controller in site.controllers}
         if keys.name not in addresses:
             fail(f"{site_file} has no controller named {keys.name!r}")
         if backup.cluster_id != keys.cluster_id:
             fail(f"that log is of cluster {backup.cluster_id}, and the keys of {keys.cluster_id}")
         founder, actor = Member(keys.name, addresses[keys.name]), f"an operator on {keys.name}"
-        after = backups.history_in(folder)
-        stored = backups.refound(backup, founder, now, action, actor, site.index_of, after)
+        after, filed = backups.history_in(folder), Tokens.load(keys_folder / TOKENS_FILE).hashes
+        stored = backups.refound(
+            backup, founder, now, action, actor, site.index_of, after, filed=filed
+        )
         in_use = format_of(stored.snapshot.data)
         warning = _LOSS.format(name=keys.name, contents=describe(backup), format=in_use)
         print(plain(warning, keep="\n"))

@@ -10,6 +10,8 @@ _VERSION = 1
 _NOTE = struct.Struct("<ddd")
 """After the record: a cap, its taper, and the record's time again. An agent of an earlier release
 writes only the record, and so voids the note."""
+_LIMIT, _LIMIT_AT = struct.Struct("<Qd"), _RECORD.size + _NOTE.size
+"""After the note: an instance's token, and what is left of its time limit."""
 
 
 class FileWatchdog:
@@ -40,6 +42,13 @@ class FileWatchdog:
         cap_w, taper_s, attended_until = _NOTE.unpack(note)
         whole = 0 < attended_until == self.read() and 0 < cap_w < math.inf
         return (cap_w, taper_s) if whole else (0.0, 0.0)
+
+    def note_limit(self, token: int, left_s: float) -> None:
+        os.pwrite(self._fd, _LIMIT.pack(token, left_s), _LIMIT_AT)
+
+    def noted_limit(self) -> tuple[int, float]:
+        note = os.pread(self._fd, _LIMIT.size, _LIMIT_AT)
+        return _LIMIT.unpack(note) if len(note) == _LIMIT.size else (0, 0.0)
 
     def read(self) -> float:
         # A read can overlap a write. The time is there twice, to show that, and then the next

@@ -22,10 +22,11 @@ def doubt_servers(
     known_job = state.roll_call.known_job if state.roll_call else state.last_job
     state.last_job = last_job
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
+    earlier = state.roll_call if state.roll_call and state.roll_call.revision is not None else None
     state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
     state.roll_call.revision = state.inventory.number if state.inventory else None
+    state.roll_call.history = earlier.history if earlier else state.history
     state.roll_call.has_doubts = True
-    state.access.doubt()
     state.asleep = dict.fromkeys(state.asleep, "waking")
     if state.memory.catch_ups:  # They may have ended, and then their targets bind again.
         state.memory.catch_ups = []

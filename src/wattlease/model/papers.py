@@ -20,6 +20,8 @@ class LastHeard(Struct, frozen=True, order=True, array_like=True, gc=False):
     """Its acknowledged checkpoint, unless it has ended."""
     finished: bool = False
     progress_s: float = 0.0
+    through: int = 0
+    """If not 0, every job from this one to that has ended, too long ago to say in which term."""
 
 
 class PaperNews(Struct, frozen=True, array_like=True):

@@ -214,6 +214,15 @@ class CapNote(Protocol):
         """The same two. The cap is 0 if there is no note."""
 
 
+class LimitNote(Protocol):
+    """What is left of a job's time limit, which an agent leaves for the next."""
+
+    def note_limit(self, token: int, left_s: float) -> None: ...
+
+    def noted_limit(self) -> tuple[int, float]:
+        """The same two. The token is 0 if there is no note."""
+
+
 class Watchdog(Protocol):
     """One lease time, which the agent writes and the guard reads. 0 after a boot."""
 

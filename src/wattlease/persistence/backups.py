@@ -106,11 +106,13 @@ def refound(
     after: int = 0,
     rng: Random | None = None,
     release: ProductRelease = THIS,
+    filed: Collection[str] = (),
 ) -> raft.Stored:
     """The log of a one-member cluster, which begins a new history.
 
     `action` and `actor` are for the audit record, `listed` are the site file's servers, and `after`
-    is the name of any other history that is known to have come before.
+    is the name of any other history that is known to have come before. `filed` are the hashes in
+    the founder's tokens file.
 
     The lost history went on for an unknown time, and the same backup may be restored twice. Only
     the calendar spans those, so each counter jumps to it.
@@ -133,11 +135,12 @@ def refound(
 
     term = ahead(promised.term, 1)
     tick = max(ahead(promised.epoch >> RANDOM_BITS, TICKS_PER_S), (after >> RANDOM_BITS) + 1)
+    doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
     ledger.history = tick << RANDOM_BITS | (rng or Random()).getrandbits(RANDOM_BITS)
     ledger.last_token = ahead(ledger.last_token + TOKEN_JUMP, 1)
     if max(term, ledger.last_token) > MAX_NUMBER:
         raise ValueError("terms and job tokens would outgrow 32 bits: check this machine's clock")
-    doubt_servers(ledger, term, ahead(ledger.last_job, JOBS_PER_S), listed, age_s)
+    ledger.access.doubt(filed)
     keep_checkpoints(ledger, now)
     forget_ended_holds(ledger, taken_at, now)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))

@@ -92,9 +92,12 @@ class Access(Struct):
     doubted: list[str] = []
     """After a restore: the tokens that wait until it is known which of them had been revoked."""
 
-    def doubt(self) -> None:
-        """The log has been restored. Nothing witnesses the use of an enrolment token."""
-        self.doubted = list(self.tokens)
+    def doubt(self, filed: Collection[str]) -> None:
+        """The log has been restored, on a controller whose file lists the tokens in `filed`.
+
+        Nothing witnesses the use of an enrolment token.
+        """
+        self.doubted = sorted({*self.tokens, *filed})
         for enrolment in self.enrolments.values():
             enrolment.revoked = True
 
@@ -134,6 +137,7 @@ class Access(Struct):
             case TokensRevoked() if self.has_operator(besides=change.hashes):
                 return self._revoke(change.hashes, at)
             case TokensAdopted() if news := self.news_in(change.changes):
+                self._doubt_older(news, change.members)
                 self._count_first(news, change.members, at, actor)
                 return self._revoke(news.revoked, at) + self._add(news.added, at, actor)
             case EnrolmentOpened():
@@ -143,6 +147,11 @@ class Access(Struct):
             case NodeEnrolled():
                 return self._enrol(change, at)
         return []
+
+    def _doubt_older(self, file: TokenChanges, members: tuple[str, ...]) -> None:
+        """Only the restored controller's file is known well enough to tell what is new in it."""
+        if self.doubted and members != (file.controller,):
+            self.doubted = sorted({*self.doubted, *file.added, *(file.first or ())})
 
     def _count_first(
         self, file: TokenChanges, members: tuple[str, ...], at: datetime, actor: str

@@ -18,7 +18,10 @@ from wattlease.replication.calls import BUSY, RequestCopy
 from wattlease.replication.clock import CalendarClock
 from wattlease.replication.entries import CommonState
 
-TOKENS_IN_DOUBT = "the log was restored, and the stores have yet to say which tokens were revoked"
+TOKENS_IN_DOUBT = (
+    "the log was restored, and the stores have yet to say which tokens were revoked: "
+    "start the stores, or make a new token with `wattlease keys token`"
+)
 AccessPlan = tuple[AccessChange | None, Callable[[], object]]
 """What a request adds to the log, and its answer after that. Another entry may get in first."""
 
@@ -29,8 +32,6 @@ class TokenHandler:
         self._node = node
         self._revoking: Counter[str] = Counter()
         """Tokens whose revocation is in the log, not yet applied. Nothing of theirs may follow."""
-        self.hears_stores = True
-        """A file's token may have been revoked too. It waits only if anyone can find that out."""
         self.doubts_all: Callable[[], bool] = bool
 
     def check(self, caller: Caller) -> None:
@@ -38,9 +39,7 @@ class TokenHandler:
             raise ProblemError("unauthorized", access.UNKNOWN_TOKEN)
         if caller.token in self._revoking:
             raise ProblemError("unavailable", "this token is being revoked")
-        doubted = self._state.doubted
-        doubts_all = (doubted and self.hears_stores) or self.doubts_all()
-        if caller.token in doubted or (caller.token and doubts_all):
+        if caller.token and (caller.token in self._state.doubted or self.doubts_all()):
             raise ProblemError("unavailable", TOKENS_IN_DOUBT)
 
     def handle(self, request: api.AccessRequest, copy: RequestCopy[Any], now: LeaseTime) -> None:

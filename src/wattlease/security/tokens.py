@@ -59,6 +59,10 @@ class Tokens:
     def identities(self) -> list[Identity]:
         return list(self._listed().values())
 
+    @property
+    def hashes(self) -> list[str]:
+        return list(self._listed())
+
     def changes(self, controller: str, live: Mapping[str, TokenRecord] = {}) -> TokenChanges:
         """`live` are the cluster's tokens: a name may have had a new one since this file's."""
         file, listed, before = self._file, self._listed(), self._file.revoked_names()

@@ -9,9 +9,12 @@ from typing import Protocol
 
 from wattlease.model.copies import Sync, first_number
 from wattlease.model.papers import LastHeard
+from wattlease.model.spans import Spans
 
 ENDED_KEPT = 20_000
-"""As many as the log keeps."""
+"""As many as the log keeps. Of earlier ones, only the numbers are kept."""
+SPANS_KEPT = 20_000
+"""A span ends only at a job that is still live, or of which this store never heard."""
 PAGE = 5000
 
 
@@ -25,7 +28,11 @@ class WitnessDisk(Protocol):
 class Witness:
     def __init__(self, disk: WitnessDisk) -> None:
         self._disk = disk
-        self._heard = disk.testimony()
+        self._testimony = disk.testimony()
+        self._heard = {job: heard for job, heard in self._testimony.items() if not heard.through}
+        self._long_ended = Spans()
+        for job in sorted(self._testimony.keys() - self._heard.keys()):
+            self._long_ended.add(job, self._testimony[job].through)
         self.live = {job for job, heard in self._heard.items() if not heard.ended}
 
     def hear(self, sync: Sync, ended: Sequence[int], fenced: Container[int] = ()) -> None:
@@ -46,12 +53,24 @@ class Witness:
                 self._heard[job] = heard
                 (self.live.discard if heard.ended else self.live.add)(job)
             while len(self._heard) - len(self.live) > ENDED_KEPT:
-                del self._heard[next(job for job in self._heard if job not in self.live)]
-            self._disk.save_testimony(dict(self._heard))
+                oldest = next(job for job in self._heard if job not in self.live)
+                del self._heard[oldest]
+                self._long_ended.add(oldest, oldest)
+            self._long_ended.keep_highest(SPANS_KEPT)
+            self._testimony = self._spans() | self._heard
+            self._disk.save_testimony(self._testimony)
 
     def page(self, first: int) -> dict[int, LastHeard]:
-        jobs = nsmallest(PAGE, (job for job in self._heard if job >= first))
-        return {job: self._heard[job] for job in jobs}
+        jobs = nsmallest(PAGE, (job for job in self._testimony if job >= first))
+        return {job: self._testimony[job] for job in jobs}
+
+    def _spans(self) -> dict[int, LastHeard]:
+        """Each under its first job of which nothing has been heard since."""
+        spans = {}
+        for first, last in self._long_ended:
+            if job := next((x for x in range(first, last + 1) if x not in self._heard), None):
+                spans[job] = LastHeard(0, True, through=last)
+        return spans
 
     def _is_new(self, job: int, news: LastHeard) -> bool:
         old = self._heard.get(job)

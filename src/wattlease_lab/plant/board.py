@@ -54,7 +54,8 @@ UNSLICED = 17
 """The share of the job's draw that belongs to tenants that no pause stops."""
 FORMER_SHIFT, SHIFTED_AT = 18, 19
 NOTED_CAP, NOTED_TAPER = 20, 21
-REALS = 22
+NOTED_TOKEN, NOTED_LEFT = 22, 23
+REALS = 24
 
 UP, OFF, BOOTING = range(3)
 

@@ -168,6 +168,14 @@ class PlantServer:
         reals = self._board.reals
         return reals[at.NOTED_CAP][self._column], reals[at.NOTED_TAPER][self._column]
 
+    def note_limit(self, token: int, left_s: float) -> None:
+        self._board.reals[at.NOTED_TOKEN][self._column] = token
+        self._board.reals[at.NOTED_LEFT][self._column] = left_s
+
+    def noted_limit(self) -> tuple[int, float]:
+        reals = self._board.reals
+        return int(reals[at.NOTED_TOKEN][self._column]), reals[at.NOTED_LEFT][self._column]
+
     def scan(self) -> Rank | None:
         occupant = self._occupant()
         if not occupant:

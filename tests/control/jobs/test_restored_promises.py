@@ -7,13 +7,11 @@ from tests.control.jobs.test_roll_call import SPEC, Site
 from tests.control.jobs.test_roll_call_servers import Grown
 from tests.control.live import LiveSite
 from wattlease.model import api
-from wattlease.model.access import Identity
 from wattlease.model.api import Caller
 from wattlease.model.jobs import JobSpec
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.site import Workload
 from wattlease.persistence import backups
-from wattlease.replication.access import TokenCreated
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -226,19 +224,6 @@ def test_a_revocation_during_a_roll_call_outlasts_the_next_restore():
     assert [token.name for token in live.ask(api.ListTokens())] == ["a"]
 
 
-def test_a_token_from_a_controllers_file_waits_for_the_stores_too():
-    site = Site()
-    site.do(api.CreateToken(name="a", role="operator", sha256="a" * 64), 0)
-    site.back_up()
-    site.cluster.network.cut.update(store.name for store in site.cluster.stores)
-    site.restore(4)
-    access, outcomes, to = site.leader.core.ledger.state.access, [], site.leader
-    access.apply(TokenCreated("b" * 64, Identity("b", "operator")), site.world.calendar(), "")
-    caller = Caller("b", "operator", "b" * 64)
-    to.call(to.life, to.core.take, api.ListTokens(), caller, outcomes.append, to.clock.read())
-    assert "which tokens were revoked" in str(site.wait(outcomes))
-
-
 def test_a_job_that_only_the_stores_know_keeps_its_team():
     site = Site()
     site.do(api.SubmitJob("job", SPEC, team="ml"))
@@ -282,7 +267,10 @@ def test_the_file_that_was_in_force_is_accepted_though_an_ended_job_had_another_
     assert live.apply(**last).refusals == []
 
 
-def test_a_token_in_doubt_fires_no_reserve():
+@pytest.mark.parametrize("old_format", [False, True])
+def test_a_token_in_doubt_fires_no_reserve(old_format, monkeypatch):
+    if old_format:
+        as_if_from_format_5(monkeypatch)
     live, outcomes = BackedUp(), []
     live.ask(api.CreateToken(name="grid", role="grid", sha256="b" * 64))
     period = live.world.calendar(), live.world.calendar(600)
@@ -294,8 +282,64 @@ def test_a_token_in_doubt_fires_no_reserve():
         store.kill()
     live.restore(3)
     to, caller = live.cluster.leader(), Caller("grid", "grid", "b" * 64)
-    assert to.core.ledger.state.access.doubted
+    assert old_format or to.core.ledger.state.access.doubted
     request = api.CallReserve("r", "c"), caller, outcomes.append, to.clock.read()
     to.call(to.life, to.core.take, *request)
     live.wait(1)
     assert [getattr(each, "code", each) for each in outcomes] == ["unavailable"]
+
+
+def test_a_job_keeps_its_time_limit_though_its_agent_restarts_in_the_outage():
+    live = BackedUp(1, jobs=())
+    live.submit("job", pause="never", time_limit_s=80)
+    live.wait(65)
+    live.restore(0.5)
+    live.cluster.servers[0].agent.kill()
+    live.cluster.servers[0].agent.revive()
+    live.wait(50)
+    assert live.state("job") == "failed"
+
+
+def test_an_ended_job_does_not_run_again_however_many_have_ended_since(monkeypatch):
+    monkeypatch.setattr("wattlease.store.witness.ENDED_KEPT", 1)
+    live = BackedUp(1, jobs=())
+    names = "first", "second", "third", "fourth"
+    for name in names:
+        live.submit(name, 5, pause="never")
+    live.back_up()
+    live.wait(80)
+    for store in live.cluster.stores:
+        store.kill()
+        store.revive()
+    live.restore(40)
+    assert [live.state(name) for name in names] == ["failed"] * len(names)
+
+
+def test_nothing_is_promised_while_no_store_has_shown_its_inventory():
+    live = BackedUp()
+    for store in live.cluster.stores:
+        store.kill()
+    live.restore(20)
+    assert "the stores have yet" in live.event("blind", 10, limit_mw=0.04).reason
+    for store in live.cluster.stores:
+        store.revive()
+    live.wait(5)
+    assert live.event("later", 10, limit_mw=0.04).result == "accepted"
+
+
+def test_a_change_is_missed_though_the_backup_has_had_more_of_them_in_an_earlier_history():
+    live = BackedUp(2, jobs=())
+    site, oldest = live.cluster.site, live._backup
+    for share in (0.9, 0.8, 0.7):
+        live.change(ramp_mw_per_s=site.ramp_mw_per_s * share)
+    live.back_up()
+    later, live._backup = live._backup, oldest
+    live.restore()
+    first, second = site.servers
+    live.change(servers=(moved := (first, replace(second, hall="1"))))
+    live.wait(4)
+    live._backup = later
+    live.restore()
+    assert live.event("e", 10, limit_mw=0.014).result == "refused"
+    live.change(servers=moved)
+    assert live.status().roll_call is None

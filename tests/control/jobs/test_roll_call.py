@@ -187,7 +187,8 @@ def test_a_job_whose_cancellation_no_witness_remembers_can_checkpoint_again():
     site.back_up()
     site.do(api.CancelJob("job"), 15)
     for store in site.cluster.stores:
-        store.core._witness._heard.clear()  # As when 20,000 later jobs have ended.
+        store.core._witness._heard.clear()  # As when its testimony was damaged.
+        store.core._witness._testimony = {}
     site.restore(20)
     assert site.saves("job")
 

@@ -163,11 +163,18 @@ class CopyManager:
         return late or self._awaited_disks()
 
     def knows_former_inventory(self) -> bool:
-        """Whether most stores have shown theirs, or all that are not gone have answered."""
+        """Whether most stores have shown theirs, or no more is to be learned from the rest.
+
+        Silence shows nothing. If every store is empty, that takes the operator's word.
+        """
         shown = {link.name for link in self._stores if self.papers.has_shown_inventory(link.name)}
-        if 2 * len(shown.difference(self.papers.blank())) > len(self._stores):
+        witnesses = len(shown.difference(self.papers.blank()))
+        if 2 * witnesses > len(self._stores) or (witnesses and len(shown) == len(self._stores)):
             return True
-        return all(link.gone or link.name in shown for link in self._stores)
+        return not self.unsurveyed()
+
+    def all_are_empty(self) -> bool:
+        return len(self.papers.blank()) == len(self._stores)
 
     def _awaited_disks(self) -> list[str]:
         """Empty or unlisted stores may have what is unfound. If all are empty, none can say so."""
@@ -175,7 +182,7 @@ class CopyManager:
         unseen = blank + self.papers.unlisted()
         if not (roll_call and (unseen := [x for x in unseen if x not in roll_call.excused])):
             return []
-        unwitnessed = len(blank) == len(self._stores) and not self.salvage.has_heard_of_any()
+        unwitnessed = self.all_are_empty() and not self.salvage.has_heard_of_any()
         return unseen if unwitnessed or self.salvage.lacks_a_checkpoint() else []
 
     def may_find_more(self, job: JobRecord) -> bool:

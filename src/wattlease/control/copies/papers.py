@@ -11,6 +11,7 @@ from wattlease.ledger.records import State
 from wattlease.model import packing
 from wattlease.model.jobs import JobSpec
 from wattlease.model.papers import INVENTORY, LastHeard, PaperAnswer, PaperNews
+from wattlease.model.spans import Spans
 from wattlease.model.teams import DEFAULT_TEAM
 
 TOKEN_STEP = 10_000
@@ -68,6 +69,7 @@ class Papers:
         self._found: dict[int, JobPaper | None] = {}
         self.last_heard: dict[int, LastHeard] = {}
         """By job: the latest that any store knows, during a roll call."""
+        self._long_ended = Spans()
 
     def news(self, store: str, now: float) -> PaperNews:
         state, shelf = self._state, self._shelves[store]
@@ -94,6 +96,8 @@ class Papers:
                 shelf.testify_from = max(testimony) + 1 if testimony else None
             for job, heard in testimony.items():
                 self.last_heard[job] = max(heard, self.last_heard.get(job, heard))
+                if heard.through:
+                    self._long_ended.add(job, heard.through)
         if not (roll_call and asked) or asked.list_from is None:
             return
         listed = answer.listed if answer else {}
@@ -134,7 +138,8 @@ class Papers:
 
     def has_ended(self, job: int) -> bool:
         """A store that was away at the time still has its shards."""
-        return job in self.last_heard and self.last_heard[job].ended
+        heard = self.last_heard.get(job)
+        return heard.ended if heard else job in self._long_ended
 
     def unshown(self) -> list[int]:
         """Jobs that the log lacks, with a checkpoint that a store knows of and none has shown."""

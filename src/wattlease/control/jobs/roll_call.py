@@ -136,7 +136,10 @@ class RollCaller:
         roll_call, paper, site = self._state.roll_call, self._papers.newest, self._inventory.site
         in_force = self.allocations.ledger.revision
         revision = roll_call.doubted_revision(in_force) if roll_call else None
-        if revision is None or paper.revision <= revision:
+        if roll_call is None or revision is None:
+            return None
+        history = paper.history if roll_call.history is None else roll_call.history
+        if (paper.history, paper.revision) <= (history, revision):
             return None
         if paper is not self._compared:
             self._compared = paper
@@ -186,7 +189,9 @@ class RollCaller:
         if (roll_call := self._state.roll_call) is None or roll_call.has_doubts:
             return False
         lost = self._papers.revoked - self._state.access.revoked.keys()
-        return bool(lost) or not self.copy_manager.knows_former_inventory()
+        # Such a log cannot tell a new token from an old one, and it takes one to give up a store.
+        known = self.copy_manager.knows_former_inventory() or self.copy_manager.all_are_empty()
+        return bool(lost) or not known
 
     def _revoke_again(self) -> bool:
         """Log the revocations that only the stores know. True once none is left."""

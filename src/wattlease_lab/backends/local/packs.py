@@ -133,7 +133,15 @@ class AgentPack(Pack):
         shipper = PlantShipper(
             self._shippers[server], hardware, lambda sent: cast(StoreTransfer, sent).fenced
         )
-        ports = Ports(hardware, runner, shipper, hardware, hardware.boot, cap_note=hardware)
+        ports = Ports(
+            hardware,
+            runner,
+            shipper,
+            hardware,
+            hardware.boot,
+            cap_note=hardware,
+            limit_note=hardware,
+        )
         host, port = self._blueprint.agent_address(server)
         self._agents.add(self._keys(server), ports, host, None, port, self._renew_at(server))
 
