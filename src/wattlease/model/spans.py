@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 
-class Spans:
+class NumberSpans:
     def __init__(self) -> None:
         self._firsts: list[int] = []
         self._lasts: list[int] = []

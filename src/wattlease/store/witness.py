@@ -9,7 +9,7 @@ from typing import Protocol
 
 from wattlease.model.copies import Sync, first_number
 from wattlease.model.papers import LastHeard
-from wattlease.model.spans import Spans
+from wattlease.model.spans import NumberSpans
 
 ENDED_KEPT = 20_000
 """As many as the log keeps. Of earlier ones, only the numbers are kept."""
@@ -30,7 +30,7 @@ class Witness:
         self._disk = disk
         self._testimony = disk.testimony()
         self._heard = {job: heard for job, heard in self._testimony.items() if not heard.through}
-        self._long_ended = Spans()
+        self._long_ended = NumberSpans()
         for job in sorted(self._testimony.keys() - self._heard.keys()):
             self._long_ended.add(job, self._testimony[job].through)
         self.live = {job for job, heard in self._heard.items() if not heard.ended}

@@ -11,7 +11,7 @@ from wattlease.ledger.records import State
 from wattlease.model import packing
 from wattlease.model.jobs import JobSpec
 from wattlease.model.papers import INVENTORY, LastHeard, PaperAnswer, PaperNews
-from wattlease.model.spans import Spans
+from wattlease.model.spans import NumberSpans
 from wattlease.model.teams import DEFAULT_TEAM
 
 TOKEN_STEP = 10_000
@@ -69,7 +69,7 @@ class Papers:
         self._found: dict[int, JobPaper | None] = {}
         self.last_heard: dict[int, LastHeard] = {}
         """By job: the latest that any store knows, during a roll call."""
-        self._long_ended = Spans()
+        self._long_ended = NumberSpans()
 
     def news(self, store: str, now: float) -> PaperNews:
         state, shelf = self._state, self._shelves[store]
