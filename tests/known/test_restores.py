@@ -1,6 +1,5 @@
 """What a restore still loses."""
 
-
 from tests.control.jobs.test_restored_promises import BackedUp
 from tests.known.marks import known
 from wattlease.model import api

@@ -38,11 +38,12 @@ def test_neither_a_late_message_nor_a_roll_call_takes_back_what_it_has_heard():
     assert [each.number for each in store.page(0).values()] == [first_number(9) + 1, 6]
 
 
-def test_it_forgets_the_jobs_that_ended_first_and_no_live_one(monkeypatch):
+def test_it_keeps_only_the_numbers_of_the_jobs_that_ended_first_and_all_of_a_live_one(monkeypatch):
     monkeypatch.setattr(witness, "ENDED_KEPT", 2)
     tell(store := Witness(MemoryDisk()), 3, dict.fromkeys(range(1, 5), 7))
     tell(store, 3, {}, ended=(4, 2, 3))
-    assert (list(store.page(0)), list(store.page(3))) == ([1, 2, 3], [3])
+    assert [job for job, heard in store.page(0).items() if heard.term] == [1, 2, 3]
+    assert store.page(3) == {3: LastHeard(3, True), 4: LastHeard(0, True, through=4)}
 
 
 def test_of_ends_long_ago_it_keeps_the_numbers_and_no_others(monkeypatch):
