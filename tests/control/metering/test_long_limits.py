@@ -151,3 +151,19 @@ def test_a_standing_limit_that_the_load_has_fallen_under_holds_no_baseline():
     live.end_jobs(4)
     live.wait(40)
     assert live.status().baseline_mw == pytest.approx(live.power_mw(), rel=0.01)
+
+
+def test_seconds_in_which_lapsed_leases_do_a_limits_work_are_in_no_baseline():
+    live = LimitedSite(JobGroup("work", 12), servers=12)
+    free_mw = live.status().baseline_mw
+    live.stand(66)
+    for relay in live.cluster.relays:
+        relay.kill()
+    live.wait(20)
+    assert live.power_mw() < 0.06
+    for relay in live.cluster.relays:
+        relay.revive()
+    live.wait(15)
+    answer = live.event("drop", 10, drop_mw=0.02)
+    assert answer.result == "accepted", answer.reason
+    assert answer.baseline_mw == pytest.approx(free_mw, rel=0.01)

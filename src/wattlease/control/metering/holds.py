@@ -56,7 +56,7 @@ class HallHolds:
         deep = [x for x in events if x.lowest_w < x.baseline_w]
         self._ordinary.follow(snapshot, holding)
         limited = holding & (~self._ordinary.halls | covered(events, history))
-        limited |= covered([*acting, *deep], history)
+        limited |= covered([*acting, *deep], history) | self._ordinary.bound_unseen(snapshot)
         # A restored site raises nothing until it has its shares again, and may be holding one.
         limited |= self._commitments.some_unknown
         begins = bool((limited & ~history.held).any())

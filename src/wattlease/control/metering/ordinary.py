@@ -45,6 +45,22 @@ class OrdinaryHalls:
             [x for x in standing if _is_reached(x, snapshot)], self._history
         )
 
+    def bound_unseen(self, snapshot: SiteSnapshot) -> Mask:
+        """The held halls that a standing limit would still hold down, if no lease had lapsed.
+
+        Within the fault budget, too few lapse to do a limit's work.
+        """
+        inventory, load_w = snapshot.inventory, self._history.load_w
+        if np.count_nonzero(snapshot.silent) <= inventory.silent_budget:
+            return np.zeros_like(self.halls)
+        binding = [
+            x
+            for x in self._commitments.begun(snapshot.now)
+            if x.moving and _reaches(load_w[x.outer], x, snapshot)
+        ]
+        lapsing = inventory.by_hall(snapshot.silent) > 0
+        return covered(binding, self._history) & self._history.held & lapsing & ~self.halls
+
     def _long_under_a_limit(self, now: LeaseTime) -> Mask:
         bands = self._commitments.moving.bands
         return covered([x.limit for x in bands if x.periods[0][0] < now - STALE_S], self._history)
@@ -57,5 +73,9 @@ def covered(limits: list[Limit], history: History) -> Mask:
 
 
 def _is_reached(limit: Limit, snapshot: SiteSnapshot) -> bool:
-    power_w = snapshot.inventory.total(snapshot.estimate_w, limit.scope)
+    return _reaches(snapshot.inventory.total(snapshot.estimate_w, limit.scope), limit, snapshot)
+
+
+def _reaches(power_w: float, limit: Limit, snapshot: SiteSnapshot) -> bool:
+    """`power_w` is of its scope's servers."""
     return power_w + snapshot.overhead_w * (limit.scope == WHOLE_SITE) >= REACHED * limit.target_w
