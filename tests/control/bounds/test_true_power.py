@@ -2,15 +2,17 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.jobs.test_shared_servers import amendment, shared_site
 from tests.control.live import LiveSite
 from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
-from tests.lab.backends.simulated.sites import WORK
+from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import PERIOD_S
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
@@ -190,3 +192,19 @@ def test_a_resume_that_is_soon_taken_back_is_in_the_bound_throughout():
             most_w = max(most_w, samples[-1].site_w)
             assert confirmed(view, view.now)[WHOLE_SITE].high_w >= samples[-1].site_w
     assert most_w > 1.1 * before_w > samples[-1].site_w
+
+
+def test_light_stray_load_stays_in_the_bound_of_a_server_that_is_given_a_job():
+    light = replace(WORK, name="light", busy_w=1.45 * GPU.idle_w)
+    jobs = JobGroup("work", 3), JobGroup("light", 1, registered=False)
+    live = LiveSite(4, workloads=(WORK, light), jobs=jobs)
+    [stray] = live.cluster.plant.unregistered()
+    live.send(api.SubmitJob("new", JobSpec("work")))
+    shares = []
+    for _ in range(300):
+        live.wait(0.05)
+        view = live.leader.latest
+        if view.allocations.number[stray] and live.cluster.plant.unregistered():
+            high_w = confirmed(view, view.now).terms.level_w[stray]
+            shares.append(live.cluster.plant.draws()[stray] / high_w)
+    assert shares and max(shares) <= 1.02

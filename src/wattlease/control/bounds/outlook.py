@@ -98,6 +98,10 @@ class Outlook:
             took_w, worst_w, lapse_chance = moving.at(at)
             level_w[servers], extra_w[servers] = took_w, worst_w - took_w
             chance[servers] = np.maximum(chance[servers], lapse_chance)
+        if len(covered := np.flatnonzero(envelope.covered & ~envelope.standing.off)):
+            # No order of ours takes this away, so it is no part of `top_w`.
+            read_w = envelope.server_table.readings["draw_w"][covered]
+            level_w[covered] = np.maximum(level_w[covered], read_w)
         risk = CapRisk(envelope.inventory.scopes, extra_w, chance)
         return Prospect(ScopeSums(risk.scopes, freeze(level_w + risk.expected_w)), risk)
 

@@ -184,6 +184,8 @@ class RunningSum:
         # Only the meter bounds a server that runs no job of the ledger's.
         quiet_w = np.maximum(view.top_w[servers], view.inventory.idle_w[servers] * (1 + WARM_SHARE))
         usual &= view.current[servers] | (report["draw_w"] <= quiet_w)
+        grown = report["draw_w"] > then.readings["draw_w"][servers]
+        usual &= ~(view.envelope.covered[servers] & grown)
         return usual
 
     def _counts_from(self, servers: Ints, heard: Floats) -> Floats:

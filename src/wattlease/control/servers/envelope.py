@@ -46,6 +46,8 @@ class Envelope:
     """The part of that on servers that run nothing, which no order will change."""
     overhead_w: float
     """What the site meter shows beyond the servers."""
+    covered: Mask
+    """Load of no known job may go on beneath its job, which has yet to run."""
 
     def __post_init__(self) -> None:
         standing = self.standing

@@ -202,6 +202,7 @@ class Estimator:
             leased_from + timing.lease_s + timing.guard_s,
             *changes.errors_w(standing, self._allocations.unregistered),
             self._sightings.measured.overhead_w,
+            self._tenancy.covered,
         )
 
     def _metered(self, standing: Standing, draws: Draws, verified: Mask) -> Mask:

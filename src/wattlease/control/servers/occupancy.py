@@ -13,6 +13,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import ServerReadings
 from wattlease.ledger.memory import COOLING_S
 from wattlease.model.api import Occupied
+from wattlease.model.leases import Phase
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
 
@@ -63,12 +64,14 @@ class SchedulerReport:
 
 
 class Tenancy(NamedTuple):
-    """By server. `SiteSnapshot` says what the last two mean."""
+    """By server. `SiteSnapshot` says what `hot` and `taken` mean."""
 
     unregistered: Mask
     """It is busy with no job of the ledger's."""
     hot: Mask
     taken: Mask
+    covered: Mask
+    """It had such load when it was given a job, and that job has yet to run."""
 
 
 class Occupancy:
@@ -84,6 +87,8 @@ class Occupancy:
         self._ours, self._looked_at = np.zeros(inventory.count, bool), LONG_AGO
         self._ours_at = since - _vacant_for_s(allocations, calendar_s)
         """For a server that has no job of ours: when it was last seen with one."""
+        self._had_load = np.zeros(inventory.count, bool)
+        """It was unregistered or covered at the last look."""
         self._first_hot_at = np.full(inventory.count, NEVER)
         self._busy_until = np.full(inventory.count, LONG_AGO)
         self._loud_until = np.full(inventory.count, since + LULL_S)
@@ -114,7 +119,9 @@ class Occupancy:
         if allocations.ledger.state.roll_call:
             # A restored ledger may lack the job on any server that has not been seen empty.
             unregistered |= (running | (readings["heard"] == LONG_AGO)) & ~placed & ~off
-        return Tenancy(unregistered, hot, taken & (ours | unregistered))
+        covered = self._had_load & placed & (readings["phase"] <= Phase.READY.value)
+        self._had_load = unregistered | covered
+        return Tenancy(unregistered, hot, taken & (ours | unregistered), covered)
 
     def _hot(self, at: Ints, heard: Floats, draw_w: Floats) -> Mask:
         """While fans may run on, only a draw that would make a server taken shows other load."""
