@@ -1,14 +1,18 @@
 """Work that a gang starts by ssh ends with the job. The sessions here are stand-ins for sshd's."""
 
+import json
 import os
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import exit_code, shell, stop
+from tests.runner.harness import eventually, exit_code, shell, stop
+from tests.runner.test_runner import record_of
 from wattlease.runner.settings import JobSettings, job_account
 
 
@@ -37,3 +41,20 @@ def test_a_session_from_the_gangs_server_ends_with_the_job_and_no_other_does(yar
         stop(runner)
         assert work.wait(30)
         assert [each.poll() for each in others] == [None] * len(others)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+@pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
+def test_a_session_ends_with_a_job_whose_keeper_and_agent_are_dead(yard, cgroups):
+    peer, runner = f"192.0.2.{11 + cgroups}", yard.runner(cgroups=cgroups)
+    runner.launch(replace(yard.start(shell("sleep 900", servers=2)), hosts=("127.0.0.1", peer)))
+    record = json.loads(record_of(yard).read_text())
+    eventually(lambda: any(Path(record["memory"]).rglob("hosts.json")))
+    session = {"env": {"SSH_CONNECTION": f"{peer} 50000 192.0.2.1 22"}}
+    uid = job_account(JobSettings()).uid
+    with subprocess.Popen(["/bin/sleep", "900"], user=uid, **session) as work:
+        try:
+            os.kill(record["keeper"][0], signal.SIGKILL)
+            assert work.wait(30)
+        finally:
+            work.kill()

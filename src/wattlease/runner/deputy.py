@@ -14,6 +14,7 @@ import msgspec
 
 from wattlease.runner.folders import InstanceRecord, RankFolder
 from wattlease.runner.instance import group_of
+from wattlease.runner.ssh_guests import kill_guests
 
 WAIT = 'read -r _ || exec "$PYTHON" -I -m "$MODULE" "$0" "$RECORD"'
 """A keeper that ends in good order prints a line."""
@@ -36,9 +37,11 @@ def appoint(folder: RankFolder, record: InstanceRecord) -> subprocess.Popen[byte
 
 def main() -> None:
     record = msgspec.json.decode(sys.argv[2], type=InstanceRecord)
-    group = group_of(record, RankFolder(Path(sys.argv[1])), server="")
+    folder = RankFolder(Path(sys.argv[1]), Path(record.memory or sys.argv[1]))
+    group = group_of(record, folder, server="")
     while not group.end():
         time.sleep(LOOK_S)
+    kill_guests(folder.hosts)
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import suppress
+from importlib.metadata import distribution
 from pathlib import Path
 
 from tests.adapters.kubernetes.bed import create, get, job, kubectl, pod, pod_spec, replicated
@@ -121,7 +122,8 @@ class EventStory:
         return pod_spec(script, container, **volumes | fields)
 
     def _gang(self) -> dict:
-        mounts, volumes = mounting("/usr", sys.base_prefix, sys.prefix, DDP.parent, self.folder)
+        python = sys.base_prefix, sys.prefix, str(distribution("torch").locate_file(""))
+        mounts, volumes = mounting("/usr", *python, DDP.parent, self.folder)
         script = (
             "export RANK=$JOB_COMPLETION_INDEX WORLD_SIZE=2 MASTER_PORT=2000 USER=root;"
             "export GLOO_SOCKET_IFNAME=eth0; hostname -i > address$RANK;"

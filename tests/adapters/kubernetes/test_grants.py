@@ -207,6 +207,20 @@ def test_a_job_of_another_namespace_is_lent_time_since_its_node_may_be_capped():
     assert world.jobs["x"].spec.active_deadline_seconds == 400
 
 
+def test_a_job_is_lent_ahead_for_a_reserve_and_stays_sliced_if_its_loans_then_fail():
+    world = KubeWorld()
+    job = {"metadata": {"uid": "x", "name": "x"}, "spec": {"activeDeadlineSeconds": 900}}
+    world.jobs["x"] = msgspec.convert(job, BatchJob)
+    world.add("timed", "g1", **owned("Job"))
+    world.arm_reserve()
+    lent_s = world.jobs["x"].spec.active_deadline_seconds - 900
+    world.failures["x"] = KubeRefusalError(403, "cannot patch resource")
+    world.cluster.begin_event(900)
+    world.run(895)
+    assert "cannot_lend" in world.logged and world.specs()["g1"].pause == "slice"
+    assert lent_s == 300 + 4 * 900, "it must also outlast a firing with every adapter dead"
+
+
 def test_a_job_is_lent_a_whole_event_as_it_is_booked_and_then_needs_no_other_loan():
     world = KubeWorld()
     job = {"metadata": {"uid": "x", "name": "x"}, "spec": {"activeDeadlineSeconds": 900}}

@@ -1,6 +1,7 @@
 """Tests with real Slurm daemons. `test_real_slurm.py` runs them."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -18,11 +19,12 @@ from tests.ports import gang_ports
 from tests.runner import examples
 from tests.runner.harness import REPOSITORY, eventually, pause, scan, stop
 from tests.runner.sites import BASELINE_S, SCENARIO, command_line, wattlease
+from wattlease.adapters.common.seat import SeatNote
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.adapters.slurm.holds import is_hold
 from wattlease.adapters.slurm.notes import note_of
 from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S, NEXT_TASKS
-from wattlease.adapters.slurm.ports import JobChange, SlurmReservation
+from wattlease.adapters.slurm.ports import JobChange, QueueEntry, SlurmReservation
 from wattlease.adapters.slurm.steps import own_min
 from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
@@ -274,10 +276,11 @@ def test_a_job_that_is_cancelled_is_sliced_while_it_saves(yard):
     eventually(lambda: world.run() or not world.cluster.live)
 
 
-def with_prolog(folder: Path) -> str:
+def with_prolog(folder: Path, own: Path | str = "") -> str:
     """The line of slurm.conf. Slurm gives a prolog no environment in which to find the cluster."""
     ours = (Path(__file__).parents[3] / "deploy/wattlease-slurm-prolog").read_text("utf-8")
     variables = f"SLURM_CONF={folder}/slurm.conf PATH={shlex.quote(os.environ['PATH'])}"
+    ours = ours.replace("\nSITE_PROLOG=", f"\nSITE_PROLOG={own}")
     installed = folder / "wattlease"
     installed.write_text(ours.replace("export PATH", f"export {variables}"), "utf-8")
     installed.chmod(0o755)
@@ -362,6 +365,75 @@ def test_so_is_each_component_of_a_heterogeneous_job(yard):
 
     eventually(are_lent, 240)
     assert all(note_of(job).limit_min == job.limit_min for job in world.slurm.placed())
+
+
+def test_it_is_also_lent_the_time_in_which_a_reserve_may_have_slowed_it(yard):
+    slurm = RealSlurm(yard.results, ["g1"], with_prolog(yard.results))
+    world = OnRealSlurm()
+    slurm.submit("sleep 900", "--time=1")
+    eventually(lambda: world.run() or world.cluster.live, 60)
+    world.cluster.armed = [(time.time(), time.time() + DAY_S)]
+    eventually(lambda: world.run() or "wattlease-armed" in str(world.slurm.node_comments()))
+    [before] = world.slurm.placed()
+    eventually(lambda: time.sleep(1) or world.slurm.placed()[0].limit_min > before.limit_min, 240)
+    [job] = world.slurm.placed()
+    assert note_of(job).limit_min == job.limit_min
+
+
+def lent_at_its_limit(slurm: RealSlurm, job: str, spans: str, text: str = "") -> QueueEntry:
+    """The job, after the script has run for it an hour after the last adapter's death.
+
+    `spans` are a part of that adapter's note, with times such as `{-60}` counted from now.
+    """
+    now = int(time.time())
+    spans = re.sub(r"{(-?\d+)}", lambda found: str(now + int(found[1])), spans)
+    seat = SeatNote(now - 3600, now - 3600, now - 3600, "dead")
+    SlurmCommands().comment_node("g1", f"{spans} {seat}")
+    note = f"AdminComment={text} wattlease-lent=0min,until={now - 3600},limit=100"
+    slurm.run("scontrol", "update", f"JobId={job}", "TimeLimit=100", note)
+    # The script sets its trigger again, which Slurm refuses until the last one has been used.
+    subprocess.run(["strigger", "--clear", f"--jobid={job}"], capture_output=True)
+    slurm.run(f"{slurm.folder}/wattlease", job)
+    return next(each for each in SlurmCommands().placed() if each.id == job)
+
+
+def test_the_prologs_script_lends_whatever_a_jobs_admin_comment_holds(yard):
+    with_prolog(yard.results)
+    slurm = RealSlurm(yard.results, ["g1"])
+    slurm.wait_for("RUNNING", job := slurm.submit("sleep 900", "--time=100"))
+    for text in (f"ticket 7\n{job} lines", r"C:\new\copy", os.fsdecode(b"caf\xe9")):
+        lent = lent_at_its_limit(slurm, job, "wattlease-events={-1200}-{-600}", text)
+        assert lent.limit_min == 110
+        assert lent.admin_comment.startswith(f"{text} wattlease-lent=10min,")
+
+
+def test_a_loan_for_a_reserve_that_may_have_fired_carries_no_job_into_a_booking(yard):
+    with_prolog(yard.results)
+    slurm = RealSlurm(yard.results, ["g1"])
+    slurm.wait_for("RUNNING", job := slurm.submit("sleep 900", "--time=100"))
+    armed = "wattlease-armed={-2400}-{-600},overrun=300"
+    minutes_by_events = {
+        "{-1200}-{-600}": 30,
+        "{-3000}-{-2700},{9000}-{9600}": 35,
+        "{1259}-{2000},{9000}-{9600}": 15,
+        "{-1200}-{-600},{359}-{2000}": 10,
+    }
+    for events, minutes in minutes_by_events.items():
+        lent = lent_at_its_limit(slurm, job, f"wattlease-events={events} {armed}")
+        assert lent.limit_min == 100 + minutes, events
+
+
+def test_a_sites_own_prolog_runs_at_a_jobs_start_and_never_at_its_limit(yard):
+    (own := yard.results / "own").write_text(f"#!/bin/sh\necho run >> {own}.log\n", "utf-8")
+    own.chmod(0o755)
+    slurm = RealSlurm(yard.results, ["g1"], with_prolog(yard.results, own))
+    world, job = OnRealSlurm(), slurm.submit("sleep 900", "--time=100")
+    slurm.wait_for("CONFIGURING", job)
+    slurm.run("scontrol", "update", f"JobId={job}", "AdminComment=two\nlines")
+    # Without the adapter's word, the prolog would let it start only after 30 s.
+    eventually(lambda: world.run() or slurm.show(job, "JobState") == "RUNNING", 25)
+    assert lent_at_its_limit(slurm, job, "wattlease-events={-1200}-{-600}").limit_min == 110
+    assert own.with_suffix(".log").read_text("utf-8") == "run\n"
 
 
 def test_a_job_whose_srun_kills_stragglers_is_not_slowed(yard):

@@ -119,6 +119,16 @@ def test_a_step_that_a_booking_could_slow_outlasts_it_with_every_adapter_dead(wo
     assert world.running()
 
 
+def test_so_does_one_that_a_reserve_could_slow(world):
+    world.slurm.add(1, "g1")
+    world.slurm.step_list = [JobStep("1", "0", 20, world.slurm.now)]
+    world.cluster.armed = [(world.slurm.now, world.slurm.now + 86_400)]
+    world.run()
+    world.cluster.begin_event(1800)
+    world.run(1900, adapter=False)
+    assert world.running()
+
+
 def test_two_adapters_that_both_act_lend_once(world):
     world.slurm.comment_node = lambda node, comment: None
     world.slurm.add(1, "g1", limit_min=60, admin_comment="ours")

@@ -190,6 +190,6 @@ class PodPass:
         with self._faults.trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, borrowers)
-            heard = self._keeper.heard  # Accepted events stand, with or without a leader.
-            return self._deadlines.lend(timed, now, heard[1].events if heard else ())
+            heard = self._keeper.heard  # Accepted promises stand, with or without a leader.
+            return self._deadlines.lend(timed, now, heard[1].spans if heard else ())
         return None

@@ -18,7 +18,7 @@ LENT, PAID_UNTIL = f"{OUR_KEYS}lent-s", f"{OUR_KEYS}paid-until"
 RAISED_TO = f"{OUR_KEYS}raised-to-s"
 """The deadline with the loans in it. Annotations outlive a `kubectl apply`, and deadlines don't."""
 AHEAD = f"{OUR_KEYS}ahead-s"
-"""The part of its loans that is for accepted events, and that the Job has yet to lose."""
+"""The part of its loans that is for accepted promises, and that the Job has yet to lose."""
 MOST_AHEAD = 4
 """Times its own deadline. That is enough for the usual slices, however long they last."""
 STARTED_BY = "cronjob.kubernetes.io/instantiate"
@@ -90,12 +90,12 @@ class JobDeadlines:
         """By Job, if its last try failed with no refusal."""
         self._given_up: set[str] = set()
 
-    def lend(self, timed: TimedJobs, now: float, events: Sequence[HoldSpan] = ()) -> set[str]:
+    def lend(self, timed: TimedJobs, now: float, promises: Sequence[HoldSpan] = ()) -> set[str]:
         """Gives the gangs that must not be slowed, as their deadline has not been seen to move.
 
-        Each Job is lent at once all of the accepted `events` that it could meet, so that none of
-        them depends on a later loan. A failure may have taken seconds, so it is the pass's last
-        try. Its Job then goes last.
+        `promises` are the spans of accepted events, reserves and standing limits. Each Job is lent
+        at once all of those that it could meet, so that none of them depends on a later loan.
+        A failure may have taken seconds, so it is the pass's last try. Its Job then goes last.
         """
         live = timed.pods_of.keys()
         self._refused_at = {x: at for x, at in self._refused_at.items() if now < at + RETRY_S}
@@ -108,7 +108,7 @@ class JobDeadlines:
             if (uid := job.metadata.uid) in timed.kept_waiting:  # Its deadline runs meanwhile.
                 self._lost.add([uid], HoldSpan(now, now + 1))
             paid_until[uid] = _number(job, PAID_UNTIL)
-            loan = self._loan(job, events, now)
+            loan = self._loan(job, promises, now)
             if loan and room and uid not in self._refused_at:
                 if self._raise(job, loan, now):
                     paid_until[uid], loan = loan.paid_until, None
@@ -116,7 +116,7 @@ class JobDeadlines:
             if loan is None:
                 tried_at.pop(uid, None)
                 self._given_up.discard(uid)
-            elif self._is_running_out(job, bool(events), now):
+            elif self._is_running_out(job, bool(promises), now):
                 self._given_up.add(uid)
         self._lost.keep_only({uid: float(at) for uid, at in paid_until.items()}, now)
         return self.unlent([facts for own in timed.pods_of.values() for facts in own])
@@ -125,14 +125,14 @@ class JobDeadlines:
         """The gangs of those of these pods whose Job the last pass could not lend time."""
         return {x.gang for x in pods if x.pod.owner and x.pod.owner.uid in self._given_up}
 
-    def _loan(self, job: BatchJob, events: Sequence[HoldSpan], now: float) -> JobLoan | None:
+    def _loan(self, job: BatchJob, promises: Sequence[HoldSpan], now: float) -> JobLoan | None:
         """What is due now. Time that it has lost comes first out of what it was lent ahead."""
         paid_until, ahead_s = _number(job, PAID_UNTIL), _number(job, AHEAD)
         minutes, until = self._lost.debt(job.metadata.uid, paid_until, now) or (0, paid_until)
         # Kubernetes gives no overtime, so the first loan is one that outlasts a dead adapter.
         overtime_s = 0 if _number(job, LENT) else round(LEAST_OVERTIME_S)
         deadline_s = (job.spec.active_deadline_seconds or 0) + _taken_back_s(job)
-        to_come_s = _to_come_s(events, max(now, until), now + deadline_s + overtime_s - ahead_s)
+        to_come_s = _to_come_s(promises, max(now, until), now + deadline_s + overtime_s - ahead_s)
         most_s = MOST_AHEAD * max(deadline_s - _number(job, LENT), 0)
         short_s = 60 * minutes + min(to_come_s, most_s) - ahead_s
         by_s = 60 * math.ceil(max(short_s, 0) / 60)
@@ -170,12 +170,13 @@ class JobDeadlines:
         return True
 
 
-def _to_come_s(events: Sequence[HoldSpan], since: float, latest_end: float) -> float:
-    """For how long events could yet slow a Job. Each one that does puts its end off."""
+def _to_come_s(promises: Sequence[HoldSpan], since: float, latest_end: float) -> float:
+    """For how long they could yet slow a Job. Each one that does puts its end off."""
     total_s = 0.0
-    for event in sorted(events):
-        if event.since < latest_end + total_s:
-            total_s += max(event.until - max(event.since, since), 0)
+    for span in sorted(promises):
+        if span.since < latest_end + total_s:
+            total_s += max(span.until - max(span.since, since), 0)
+            since = max(since, span.until)
     return total_s
 
 

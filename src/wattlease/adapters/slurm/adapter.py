@@ -1,19 +1,16 @@
 """The Slurm adapter, and where it keeps the note that says which one is active."""
 
-import re
 from collections.abc import Container
 from functools import partial
 
 from wattlease.adapters.common.adapter import SeatedAdapter
-from wattlease.adapters.common.ports import ClusterApi, HoldSpan, LogPort
+from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.common.seat import NOTE, AdapterSeat, SeatNote
 from wattlease.adapters.slurm.active import ActiveAdapter
+from wattlease.adapters.slurm.forecast import Forecast
 from wattlease.adapters.slurm.ports import Slurm
 from wattlease.adapters.slurm.rules import SlurmSettings
 from wattlease.model.site import Site
-
-EVENTS_NOTE = re.compile(r" ?wattlease-events=(\S*)")
-NOTED_EVENTS = 24
 
 
 class NodeCommentBoard:
@@ -24,17 +21,10 @@ class NodeCommentBoard:
         self._servers = servers
         self._place: tuple[str, str] | None = None
         """The node that has the note or is to get it, and the rest of its comment."""
-        self._events: list[HoldSpan] | None = None
+        self._forecast: Forecast | None = None
 
-    def announce(self, events: list[HoldSpan]) -> None:
-        """With every adapter dead, the prolog's script lends time for these. They come in order."""
-        merged: list[HoldSpan] = []
-        for event in events:
-            if merged and event.since <= merged[-1].until:
-                merged[-1] = HoldSpan(merged[-1].since, max(merged[-1].until, event.until))
-            else:
-                merged.append(event)
-        self._events = merged[:NOTED_EVENTS]
+    def announce(self, forecast: Forecast) -> None:
+        self._forecast = forecast
 
     def read(self) -> SeatNote | None:
         comments = {x: it for x, it in self._slurm.node_comments().items() if x in self._servers}
@@ -46,9 +36,8 @@ class NodeCommentBoard:
     def write(self, note: SeatNote) -> None:
         if self._place:
             node, rest = self._place
-            if self._events is not None:
-                spans = ",".join(f"{since:.0f}-{until:.0f}" for since, until in self._events)
-                rest = EVENTS_NOTE.sub("", rest) + (f" wattlease-events={spans}" if spans else "")
+            if self._forecast is not None:
+                rest = self._forecast.written_into(rest)
             self._slurm.comment_node(node, f"{rest} {note}".lstrip())
 
 

@@ -179,7 +179,7 @@ class TimeLimits:
 
         unlent_s = partial(self._lost.unlent_s, job.id) if watching else None
         terms = old.until, owed_min, unlent_s, self._overruns
-        of_steps = list(step_requests(self._slurm, job, steps, *terms, view.events, now))
+        of_steps = list(step_requests(self._slurm, job, steps, *terms, view.promises, now))
         overrun_min = self._overruns.minutes(job.id)
         limit_min = old.limit_min if may_stand is False else job.limit_min
         note = old._replace(limit_min=limit_min) if may_stand or job.limit_s < old.limit_s else old

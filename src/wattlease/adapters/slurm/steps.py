@@ -73,7 +73,7 @@ def step_requests(
     owed_min: Callable[[float], int],
     unlent_s: Callable[[float], float] | None,
     overruns: Overruns,
-    events: list[HoldSpan],
+    promises: list[HoldSpan],
     now: float,
 ) -> Iterator[Callable[[], None]]:
     """`owed_min` gives what is owed to one that has been paid up to a moment.
@@ -97,7 +97,7 @@ def step_requests(
         if unlifted:  # It began in time that its job had been lent in advance.
             minutes += math.ceil(max(paid_until - step.started_at, 0) / 60)
         near = own_end(step) < now + LEAST_OVERTIME_S
-        near = near or any(event.since < own_end(step) for event in events)
+        near = near or any(span.since < own_end(step) for span in promises)
         if lifted and not minutes and unlent_s and _due(step, unlent_s(step.started_at)) <= now:
             yield partial(end, step)
         elif minutes or split or (near and unlifted):

@@ -28,8 +28,8 @@ class SlurmView:
     """Those that are on their way out. They are not in `jobs`."""
     waiting: list[QueueEntry] = field(default_factory=list)
     """Nor are those that have their nodes, and that our prolog keeps from starting."""
-    events: list[HoldSpan] = field(default_factory=list)
-    """Those that are accepted and not over, as last heard."""
+    promises: list[HoldSpan] = field(default_factory=list)
+    """When an accepted event, a reserve or a standing limit may slow jobs, as last heard."""
     kills_stragglers: Callable[[QueueEntry], bool] = lambda _: False
     """Whether a job's own `srun` would, by its `--wait`."""
 
