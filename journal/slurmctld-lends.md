@@ -11,10 +11,18 @@
 
 Kubernetes has no warnings, and no booking counts on a pod's end, so there the first option is the one in use.
 
-The script lends only for the events in the adapter's note. To lend all unwatched time would have kept every job alive into the bookings that count on its end.
+The script lends only for what is in the adapter's note. To lend all unwatched time would have kept every job alive into the bookings that count on its end.
 For the same reason it cannot go by the holds, which begin before those jobs are over.
 
-**Still open.** A reservation's end, a step that begins in the outage, and slowing that no adapter had listed, such as a new firing.
+**Reserves and standing limits** are [in the note too](bugs/firing-with-no-adapter-kills-jobs.md). The script cannot see a firing, so it lends their whole periods, but never so far that the job would reach the next event.
+
+**Still open.** A step that begins in the outage, a lapsed lease, and a reservation's end. For the last, these were weighed and not built:
+
+| option | why not |
+| --- | --- |
+| A second trigger, ahead of the job's limit | `strigger` takes an offset of at most 32,000 s, and a job in a reservation often has no limit |
+| Take the job out of its reservation when an event is accepted | A later extension of the reservation would no longer reach the job, which then dies with no fault at all |
+| Never slow a job that its reservation could end | It would be sound. A site that works in reservations would offer nothing, to guard against the death of all its adapters |
 
 **Loans for a failure still pass no gate.** They can carry a job into a booking. If the gate refused one, the job would be killed for our failure, so the loan would have to be made anyway.
 A fix needs admission to count on no time limit, which was not tried.

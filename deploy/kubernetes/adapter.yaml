@@ -18,8 +18,7 @@ metadata:
 ---
 # The gate is closed to the namespaces that the adapter lists here, under `namespaces`,
 # and to the waiting pods that it lists under `held`.
-# For grace.yaml, it says under `opted-in` which namespaces opt in, and under `least-run.NAMESPACE`
-# how deep their slices go.
+# For grace.yaml, it says under `least-run.NAMESPACE` how deep a namespace's slices go.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: gate, namespace: wattlease}

@@ -103,23 +103,24 @@ spec:
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
 # Nobody can raise a pod's own deadline later. Such a pod is never sliced, but its node may be
-# capped, so this gives it four times as long, and keeps what it asked for in wattlease/deadline-s.
+# capped, whether or not its namespace has opted in. So this gives it four times as long, and keeps
+# what it asked for in wattlease/deadline-s.
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicy
 metadata: {name: wattlease-deadline}
 spec:
   failurePolicy: Ignore  # A pod that it misses runs at full speed.
   reinvocationPolicy: Never
-  paramKind: {apiVersion: v1, kind: ConfigMap}
   matchConstraints:
+    namespaceSelector:
+      matchExpressions:
+        - {key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, wattlease]}
     resourceRules:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}
   matchConditions:
     - name: has-a-bare-deadline
       expression: >-
         has(object.spec.activeDeadlineSeconds) && !object.metadata.?annotations[?'wattlease/deadline-s'].hasValue()
-    - name: has-opted-in
-      expression: request.namespace in params.?data[?'opted-in'].orValue('').split(' ')
   mutations:
     - patchType: JSONPatch
       jsonPatch:
@@ -134,7 +135,6 @@ kind: MutatingAdmissionPolicyBinding
 metadata: {name: wattlease-deadline}
 spec:
   policyName: wattlease-deadline
-  paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
 # To apply the pod's unchanged manifest again would take that time back, for good.
 apiVersion: admissionregistration.k8s.io/v1beta1

@@ -1,6 +1,7 @@
 """Clocks that nobody moves, and starts that nobody grants."""
 
 from tests.adapters.kubernetes.fakes import KubeWorld
+from tests.adapters.kubernetes.test_grants import cron_run
 from tests.adapters.slurm.fakes import OVERTIME_S, World
 from tests.known.marks import known, require
 
@@ -31,10 +32,22 @@ def test_time_that_is_lent_for_a_failure_carries_no_job_into_a_booking():
 
 
 @known("it passes no gate, so to spare it could break the promise")
-def test_a_pod_of_another_namespace_is_not_capped_against_its_own_deadline():
+def test_a_pod_of_another_namespace_is_not_capped_against_its_cronjobs_next_run():
     world = KubeWorld()
     world.add("large", "g1", 56)
     world.arm_reserve()
-    world.add("outsider", "g1", spec={"activeDeadlineSeconds": 60}, namespace="web")
+    world.add("outsider", "g1", namespace="web", **cron_run(world, "Replace"))
     world.run(20)
     assert world.specs()["g1"].full_speed
+
+
+@known("only the namespaces that have opted in are gated")
+def test_a_pod_of_another_namespace_takes_no_slices_that_a_promise_counts_on():
+    world = KubeWorld()
+    world.add("large", "g1", 32)
+    world.arm_reserve()
+    before = world.sliced_share()
+    require(before > 0, "the node is not sliced")
+    world.add("outsider", "g1", 32, namespace="web")
+    world.run(20)
+    assert world.sliced_share() == before

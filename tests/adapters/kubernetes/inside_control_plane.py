@@ -220,7 +220,8 @@ def test_a_new_pods_own_deadline_is_lengthened_for_caps(rig):
 
     rig.until(lambda: made(60).spec.active_deadline_seconds == 240)
     assert not has_bare_deadline(made(60)) and not has_bare_deadline(made(2**31 - 1))
-    assert has_bare_deadline(made(60, "--namespace=default"))
+    outsider = made(60, "--namespace=default")
+    assert outsider.spec.active_deadline_seconds == 240 and not has_bare_deadline(outsider)
 
 
 @pytest.mark.parametrize("how", [(), ("--server-side", "--force-conflicts")])

@@ -101,7 +101,7 @@ class PodGate:
         self._api.patch(SWITCH, {"data": setting._asdict()})
 
     def tell_policies(self, settings: KubernetesSettings, installed: str) -> None:
-        """Note which namespaces opt in, and how deep their slices go.
+        """Note how deep each namespace's slices go.
 
         `installed` is noted only so that new policies have a change to follow in `prove`.
         """
@@ -110,7 +110,7 @@ class PodGate:
             for name, rule in settings.namespaces.items()
             if settings.default.under(rule).pause != "never"
         }
-        wanted |= {"opted-in": " ".join(sorted(settings.namespaces)), "installed": installed}
+        wanted["installed"] = installed
         data = self._api.get(SWITCH, ConfigMap).data
         found = {x: it for x, it in data.items() if x in wanted or x.startswith(LEAST_RUN_KEYS)}
         if found != wanted:
