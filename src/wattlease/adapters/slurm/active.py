@@ -8,7 +8,6 @@ from functools import partial
 from wattlease.adapters.common.faults import Faults
 from wattlease.adapters.common.lost_time import LostTime, accepted_spans
 from wattlease.adapters.common.ports import ClusterApi, Needed
-from wattlease.adapters.slurm.forecast import Forecast
 from wattlease.adapters.slurm.full_speed import FullSpeed
 from wattlease.adapters.slurm.gate import ReservationGate
 from wattlease.adapters.slurm.grants import StartGrants
@@ -16,6 +15,7 @@ from wattlease.adapters.slurm.limits import TimeLimits
 from wattlease.adapters.slurm.parts import RunningJobs
 from wattlease.adapters.slurm.permits import Permits, is_kept_waiting
 from wattlease.adapters.slurm.ports import Policy, QueueEntry, Slurm, SlurmError
+from wattlease.adapters.slurm.promised import PromisedSpans
 from wattlease.adapters.slurm.raises import judge_raises
 from wattlease.adapters.slurm.registration import SlurmRegistry
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
@@ -42,7 +42,7 @@ class ActiveAdapter:
         settings: SlurmSettings,
         slurm: Slurm,
         cluster: ClusterApi,
-        announce: Callable[[Forecast], None],
+        announce: Callable[[PromisedSpans], None],
         faults: Faults,
         settled_at: float,
         now: float,
@@ -63,7 +63,7 @@ class ActiveAdapter:
         self._starts = Starts(site, slurm, self._gate, self._grants, log)
         self._permits = Permits(slurm, self._grants, self._limits, log)
         self._stragglers = Stragglers(slurm.script)
-        self._forecast = Forecast([], [], 0.0)
+        self._promised = PromisedSpans([], [], 0.0)
         self._policy: tuple[float, Policy] | None = None
         self.heard_at = now
         """When a leader last took a report."""
@@ -90,7 +90,7 @@ class ActiveAdapter:
         jobs = [job for job in placed if not job.ending]
         steps, reservations = slurm.steps(), slurm.reservations()
         self._stragglers.begin_pass(now)
-        known = self._forecast.spans, self._stragglers.are_killed_by
+        known = self._promised.spans, self._stragglers.are_killed_by
         view = SlurmView(now, jobs, steps, reservations, self._policy[1], ending, [], *known)
         return _with_refused_aside(view)
 
@@ -119,10 +119,11 @@ class ActiveAdapter:
             if needed or self._faults.refused("report"):
                 unknown = self._registry.unregistered(view.free_at)
                 status = self._lost.ask(self._cluster, PREFIX, ours, unknown, now)
-                armed = needed.reserves if needed else self._forecast.armed
-                self._forecast = Forecast(accepted_spans(status, now), armed, view.policy.overrun_s)
-                self._announce(self._forecast)
-                view = replace(view, promises=self._forecast.spans)
+                armed = needed.reserves if needed else self._promised.armed
+                events = accepted_spans(status, now)
+                self._promised = PromisedSpans(events, armed, view.policy.overrun_s)
+                self._announce(self._promised)
+                view = replace(view, promises=self._promised.spans)
         if needed and status is not None:
             self._grants.hear(status, self._registry.unshared(self._lost.paused))
             with trying("judge_raises", now):

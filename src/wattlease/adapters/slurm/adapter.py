@@ -7,8 +7,8 @@ from wattlease.adapters.common.adapter import SeatedAdapter
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.common.seat import NOTE, AdapterSeat, SeatNote
 from wattlease.adapters.slurm.active import ActiveAdapter
-from wattlease.adapters.slurm.forecast import Forecast
 from wattlease.adapters.slurm.ports import Slurm
+from wattlease.adapters.slurm.promised import PromisedSpans
 from wattlease.adapters.slurm.rules import SlurmSettings
 from wattlease.model.site import Site
 
@@ -21,10 +21,10 @@ class NodeCommentBoard:
         self._servers = servers
         self._place: tuple[str, str] | None = None
         """The node that has the note or is to get it, and the rest of its comment."""
-        self._forecast: Forecast | None = None
+        self._promised: PromisedSpans | None = None
 
-    def announce(self, forecast: Forecast) -> None:
-        self._forecast = forecast
+    def announce(self, promised: PromisedSpans) -> None:
+        self._promised = promised
 
     def read(self) -> SeatNote | None:
         comments = {x: it for x, it in self._slurm.node_comments().items() if x in self._servers}
@@ -36,8 +36,8 @@ class NodeCommentBoard:
     def write(self, note: SeatNote) -> None:
         if self._place:
             node, rest = self._place
-            if self._forecast is not None:
-                rest = self._forecast.written_into(rest)
+            if self._promised is not None:
+                rest = self._promised.written_into(rest)
             self._slurm.comment_node(node, f"{rest} {note}".lstrip())
 
 

@@ -13,7 +13,7 @@ NOTED_SPANS = 24
 _NOTES = re.compile(r" ?wattlease-(?:events|armed)=\S*")
 
 
-class Forecast(NamedTuple):
+class PromisedSpans(NamedTuple):
     events: list[HoldSpan]
     armed: list[HoldSpan]
     """The periods of reserves and standing limits, which may slow a job at any moment."""
