@@ -2,7 +2,7 @@
 
 from tests.adapters.kubernetes.fakes import KubeWorld
 from tests.adapters.kubernetes.test_grants import cron_run
-from tests.adapters.slurm.fakes import OVERTIME_S, World
+from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
 from tests.known.marks import known, require
 
 
@@ -29,6 +29,22 @@ def test_time_that_is_lent_for_a_failure_carries_no_job_into_a_booking():
     world.cluster.down = False
     world.run(600 + OVERTIME_S)
     assert not world.running()
+
+
+@known("it is registered anew as a tenant, and no stop is measured just before an event")
+def test_a_job_keeps_its_measured_stop_when_it_is_suspended_for_another_before_a_booking():
+    world = World()
+    world.slurm.add(1, "g1")
+    world.cluster.book(DAY_S, 60)
+    world.run(2)
+    measured = [view.id for view in world.cluster.live]
+    require(measured, "the job is not registered")
+    world.slurm.change("1", state="SUSPENDED")
+    world.slurm.add(2, "g1", limit_min=10, runs_s=10)
+    world.run(15)
+    world.slurm.change("1", state="RUNNING")
+    world.run(5)
+    assert [view.id for view in world.cluster.live] == measured
 
 
 @known("it passes no gate, so to spare it could break the promise")

@@ -49,7 +49,7 @@ def test_a_session_ends_with_a_job_whose_keeper_and_agent_are_dead(yard, cgroups
     peer, runner = f"192.0.2.{11 + cgroups}", yard.runner(cgroups=cgroups)
     runner.launch(replace(yard.start(shell("sleep 900", servers=2)), hosts=("127.0.0.1", peer)))
     record = json.loads(record_of(yard).read_text())
-    eventually(lambda: any(Path(record["memory"]).rglob("hosts.json")))
+    eventually(lambda: any(Path(record["memory"] or yard.folder).rglob("hosts.json")))
     session = {"env": {"SSH_CONNECTION": f"{peer} 50000 192.0.2.1 22"}}
     uid = job_account(JobSettings()).uid
     with subprocess.Popen(["/bin/sleep", "900"], user=uid, **session) as work:
