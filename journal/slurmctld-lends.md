@@ -14,7 +14,7 @@ Kubernetes has no warnings, and no booking counts on a pod's end, so there the f
 The script lends only for what is in the adapter's note. To lend all unwatched time would have kept every job alive into the bookings that count on its end.
 For the same reason it cannot go by the holds, which begin before those jobs are over.
 
-**Reserves and standing limits** are [in the note too](bugs/firing-with-no-adapter-kills-jobs.md). The script cannot see a firing, so it lends their whole periods, but never so far that the job would reach the next event.
+**Reserves and standing limits** are [in the note too](bugs/firing-with-no-adapter-kills-jobs.md). The script cannot see a firing, so it lends their whole periods, but never so far that the job would reach the next event or period.
 
 **Still open.** A step that begins in the outage, a lapsed lease, and a reservation's end. For the last, these were weighed and not built:
 

@@ -421,6 +421,8 @@ def test_a_loan_for_a_reserve_that_may_have_fired_carries_no_job_into_a_booking(
     for events, minutes in minutes_by_events.items():
         lent = lent_at_its_limit(slurm, job, f"wattlease-events={events} {armed}")
         assert lent.limit_min == 100 + minutes, events
+    later = "wattlease-events={9000}-{9600} wattlease-armed={-2400}-{-600},{959}-{2000},overrun=300"
+    assert lent_at_its_limit(slurm, job, later).limit_min == 110
 
 
 def test_a_sites_own_prolog_runs_at_a_jobs_start_and_never_at_its_limit(yard):

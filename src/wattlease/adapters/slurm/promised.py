@@ -18,7 +18,7 @@ class PromisedSpans(NamedTuple):
     armed: list[HoldSpan]
     """The periods of reserves and standing limits, which may slow a job at any moment."""
     overrun_s: float
-    """A job whose limit is this long before an event has gone by then."""
+    """A job whose limit is this long before a span has gone by then."""
 
     @property
     def spans(self) -> list[HoldSpan]:
