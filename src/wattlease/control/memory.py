@@ -57,6 +57,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
   `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader
+  `Sparing`                what a reserve would hold back if it fired now. A firing logs its own
   `AdapterWatch`           when each adapter last checked in. That it is expected is logged
   `ReachProbe`             a measurement that is under way. The last result is logged
   `ScheduleDesk.*`         schedules that are being judged, which clients also send again

@@ -49,3 +49,52 @@ def test_one_that_is_called_whenever_it_reads_armed_leaves_another_whole():
     live.ask(api.CallReserve("r", "last"))
     live.wait(10)
     assert_delivers(live, "other")
+
+
+def call_while_recovering(live, times, after_s=0.0):
+    for number in range(times):
+        live.ask(api.CallReserve("r", f"call {number}"))
+        live.wait(3)
+        while live.ask(api.GetReserve("r")).state == "firing":
+            live.wait(0.1)
+        live.wait(after_s)
+    view = live.ask(api.GetReserve("r"))
+    assert view.state == "recovering"
+    live.ask(api.CallReserve("r", "last"))
+    return view
+
+
+def beside_another(**terms):
+    live = LiveSite(layout={"ramp_mw_per_s": 0.02})
+    take_offer(live, "r", 0.25, deadline_s=2, hold_s=12, **terms)
+    take_offer(live, "other", 0.95, deadline_s=2, hold_s=12)
+    live.wait(2)
+    return live
+
+
+@pytest.mark.parametrize(
+    ("times", "after_s", "leader_dies"), [(1, 0, False), (4, 0, False), (2, 1, True)]
+)
+def test_one_that_is_called_while_it_recovers_leaves_another_whole(times, after_s, leader_dies):
+    live = beside_another()
+    view = call_while_recovering(live, times, after_s)
+    live.wait(3)
+    if leader_dies:
+        live.cluster.leader().kill()
+    live.wait(9)
+    held_mw = live.window_mw(live.world.calendar(-9), live.world.calendar())
+    assert_delivers(live, "other")
+    live.wait(8)
+    own, other = (live.ask(api.GetReserve(name)).firings for name in ("r", "other"))
+    assert held_mw.max() <= own[0].baseline_mw - own[0].owed_mw
+    assert view.left_mw < view.request.mw == own[-1].owed_mw
+    assert (own[0].verdict, own[-1].verdict, other[0].verdict) == ("kept", "short", "kept")
+
+
+def test_the_other_does_not_answer_for_what_is_held_back():
+    live = beside_another()
+    call_while_recovering(live, 2, 3)
+    live.wait(4)
+    assert_delivers(live, "other")
+    live.wait(8)
+    assert live.ask(api.GetReserve("other")).firings[0].verdict == "kept"

@@ -56,7 +56,7 @@ class Beneath:
         For a hall, that is the power that it would have drawn but for firings. A drop of the whole
         site needs no figure, since its target is a level.
         """
-        shown_w = {x.firing.event: _mean_owed_w(x, at) for x in self.reserves if x.firing}
+        shown_w = {x.firing.event: _mean_given_w(x, at) for x in self.reserves if x.firing}
         fired_w, halls_w = sum(shown_w.values()), halls.power_w
         shown_w[HELD_BACK] = max(halls.held_back_w - fired_w, 0.0)
         shown_w |= {HALL + hall: power_w + fired_w for hall, power_w in halls_w.items()}
@@ -69,7 +69,7 @@ class Beneath:
 
     def level_w(self, baseline_w: float, shown_w: dict[str, float], at: datetime) -> float:
         """The power from which a firing's own share counts at that time."""
-        fired_w = {x.firing.event: x.owed_at_w(x.firing, at) for x in self.reserves if x.firing}
+        fired_w = {x.firing.event: _given_w(x, at) for x in self.reserves if x.firing}
         unshown_w = sum(max(w - shown_w.get(name, 0.0), 0.0) for name, w in fired_w.items())
         drops = [drop for drop in self.drops if drop.since <= at < drop.until]
         of_halls = [drop for drop in drops if drop.hall is not None]
@@ -103,8 +103,15 @@ def _lacking_w(of_halls: list[SoldDrop], shown_w: dict[str, float]) -> float:
     return lacking_w
 
 
-def _mean_owed_w(reserve: ReserveRecord, at: datetime) -> float:
+def _given_w(reserve: ReserveRecord, at: datetime) -> float:
+    """By its firing: what that owes, less what it holds back."""
+    firing = reserve.firings[-1]
+    return max(reserve.owed_at_w(firing, at) - firing.spared_w, 0.0)
+
+
+def _mean_given_w(reserve: ReserveRecord, at: datetime) -> float:
     """By its firing, over a baseline that ends then."""
-    parts = reserve.owed_mw(reserve.firings[-1])
+    firing = reserve.firings[-1]
+    parts = [(since, max(mw - firing.spared_w / 1e6, 0.0)) for since, mw in reserve.owed_mw(firing)]
     shares = np.clip([(at - since) / BASELINE for since, _ in parts], 0, 1)
     return float(np.diff([mw for _, mw in parts], prepend=0.0) @ shares) * 1e6
