@@ -98,3 +98,25 @@ def test_the_other_does_not_answer_for_what_is_held_back():
     assert_delivers(live, "other")
     live.wait(8)
     assert live.ask(api.GetReserve("other")).firings[0].verdict == "kept"
+
+
+def test_it_leaves_whole_one_whose_period_is_about_to_begin():
+    live = LiveSite(layout={"ramp_mw_per_s": 0.02})
+    take_offer(live, "r", 0.25, deadline_s=2, hold_s=12)
+    take_offer(live, "other", 0.95, from_s=26, deadline_s=2, hold_s=12)
+    live.wait(2)
+    call_while_recovering(live, 1)
+    live.wait(12)
+    assert_delivers(live, "other")
+
+
+def test_it_recovers_for_as_long_as_another_firing_keeps_its_depth():
+    live = LiveSite()
+    take_offer(live, "long", 0.2, hold_s=120)
+    take_offer(live, "r", 0.9, hold_s=15)
+    live.wait(2)
+    live.ask(api.CallReserve("r", "first"))
+    live.wait(13)
+    live.ask(api.CallReserve("long", "meanwhile"))
+    until_armed(live)
+    assert_delivers(live, "r")

@@ -37,13 +37,15 @@ class Sparing:
             return 0.0
         claims = self._reserves.commitments.standby.claims
         firing = {each.request.id for each in self._reserves.live if each.firing}
-        ready = [claim for claim in claims if claim.id in left_w and claim.id not in firing]
-        if not (others := [claim for claim in ready if claim.id != reserve.request.id]):
+        ready = {x.id: x for x in claims if x.id in left_w and x.id not in firing}
+        if (own := ready.get(reserve.request.id)) is None or len(ready) == 1:
             return 0.0
-        depths = self._reserves.agendas.current(snapshot).footprints.depths
-        sheds_w = {x.id: x.shed_w(depths.unreturned_w + depths.lumps_w) for x in ready}
-        all_w = sum(sheds_w.values())
-        return max(0.0, *(x.drop_w + all_w - sheds_w[x.id] - left_w[x.id] for x in others))
+        footprints = self._reserves.agendas.current(snapshot).footprints
+        cover_w = footprints.depths.unreturned_w + footprints.depths.lumps_w
+        back_at = max(snapshot.now, own.periods[0][0]) + own.firing_s + footprints.return_s
+        sheds_w = {x.id: x.shed_w(cover_w) for x in ready.values() if x.periods[0][0] < back_at}
+        all_w, others = sum(sheds_w.values()), sheds_w.keys() - {own.id}
+        return max([0.0, *(ready[x].drop_w + all_w - sheds_w[x] - left_w[x] for x in others)])
 
     def keep_only(self, reserves: list[ReserveRecord]) -> None:
         numbers = {reserve.number for reserve in reserves}
@@ -83,9 +85,8 @@ class Sparing:
         A reserve that follows the frequency holds nothing back, since its share is not known.
         """
         reserves, last = self._reserves, reserve.firings[-1]
-        state, at = reserves.ledger.state, reserves.clock.calendar(snapshot.now)
-        if reserve.request.full_hz or not last.released_at or state.format < RECOVERING_FROM_FORMAT:
-            return 0.0
-        if (at - last.released_at).total_seconds() >= reserves.recovery_s(snapshot):
+        state = reserves.ledger.state
+        may_spare = state.format >= RECOVERING_FROM_FORMAT and not reserve.request.full_hz
+        if not (may_spare and reserves.may_be_recovering(reserve, snapshot)):
             return 0.0
         return max(state.events[last.event].baseline_w + last.spared_w - baseline_w, 0.0)

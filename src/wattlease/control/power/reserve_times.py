@@ -3,7 +3,8 @@
 There can be 200 reserves, each with a period on every day of a year, so all of this is by arrays.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -48,6 +49,36 @@ class Presence(NamedTuple):
         least = np.full(self.owners, NEVER)
         np.minimum.at(least, self.owner, by_time[self.place])
         return least
+
+
+def joined(spans: Floats) -> Floats:
+    """Without overlaps. Each row is a span, and they are in the order of their beginnings."""
+    ends = np.maximum.accumulate(spans[:, 1])
+    apart = spans[1:, 0] > ends[:-1]
+    return np.column_stack((spans[np.append(True, apart), 0], ends[np.append(apart, True)]))
+
+
+class Carriers:
+    """A firing counts from whatever held the site down as it began, and keeps that depth."""
+
+    def __init__(self, periods: Iterable[tuple[float, Floats]]) -> None:
+        """By reserve: the time from a trigger until its load is back, and its periods."""
+        alike = defaultdict[float, list[Floats]](list)
+        for lasts_s, spans in periods:
+            alike[lasts_s].append(spans)
+        stacked = ((lasts_s, np.concatenate(each)) for lasts_s, each in alike.items())
+        self._periods = [(lasts_s, joined(x[x[:, 0].argsort()])) for lasts_s, x in stacked]
+
+    def prolong(self, spans: Floats) -> Floats:
+        """Each span of being held down, until any firing that began in it is over too."""
+        since, until = spans.T
+        kept_until = until
+        for lasts_s, periods in self._periods:
+            last = periods[:, 0].searchsorted(until) - 1
+            fired_by = np.where(last < 0, LONG_AGO, np.minimum(periods[last, 1], until))
+            carried_until = np.where(fired_by > since, fired_by + lasts_s, LONG_AGO)
+            kept_until = np.maximum(kept_until, carried_until)
+        return np.column_stack((since, kept_until))
 
 
 class ReserveTimes(NamedTuple):
