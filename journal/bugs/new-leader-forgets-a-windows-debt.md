@@ -4,7 +4,9 @@
 
 **Cause.** The debt was only in the old leader's memory.
 
-**Fix.** A new leader adds it up from the seconds that followers are sent, which go back 15 minutes. Racks are not in those, and seconds with no leader are not counted.
+**Fix.** A new leader adds it up from the seconds that followers are sent, which go back 15 minutes. Seconds with no leader are not counted.
+
+**Racks** were left out at first, in the belief that those seconds had none. They have one for each event on a rack. Without it, a rack's mean was 101.0% of its target.
 
 **A wrong guess.** Two shallower events were kept without the fix, so it takes a target near the floor.
 

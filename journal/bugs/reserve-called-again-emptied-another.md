@@ -8,6 +8,6 @@
 
 **Cost.** Beside other reserves it recovers later, though never later than its stated `recovery_s`.
 
-**Left open.** A call that comes while it reads `recovering` still fires it in full, and can still leave the other short. Relays fire with no leader, so to hold it back they would need the others' room in their ladder.
+**Left open** at first: a call that comes while it reads `recovering`. That is now [held back](recovering-reserve-emptied-another.md).
 
 **Test.** `tests/control/events/test_rearming.py::test_one_that_is_called_whenever_it_reads_armed_leaves_another_whole`.

@@ -64,8 +64,8 @@ def call_while_recovering(live, times, after_s=0.0):
     return view
 
 
-def beside_another(**terms):
-    live = LiveSite(layout={"ramp_mw_per_s": 0.02})
+def beside_another(grid=None, **terms):
+    live = LiveSite(layout={"ramp_mw_per_s": 0.02}, grid=grid)
     take_offer(live, "r", 0.25, deadline_s=2, hold_s=12, **terms)
     take_offer(live, "other", 0.95, deadline_s=2, hold_s=12)
     live.wait(2)
