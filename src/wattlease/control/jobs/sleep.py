@@ -13,7 +13,6 @@ from wattlease.control.outbox import Outbox
 from wattlease.control.power import gate
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
-from wattlease.control.power.arrivals import OFFER_LIFE_S
 from wattlease.control.ramp.claims import Cause
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
@@ -137,7 +136,7 @@ class SleepManager:
             self.grants.give(server, ShutDown(int(server_table.readings["version"][server])))
         if may_raise:
             # An offer made before they were to wake counted on their being off.
-            due = self.server_table.switches.waking_since + OFFER_LIFE_S <= now
+            due = self.agendas.arrivals.is_outwaited(server_table.switches.waking_since, now)
             self._turn_on(self._untold(due & self.server_table.switches.dark & ~needed, now), now)
 
     def failed(self) -> list[str]:

@@ -15,6 +15,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.memory import GRANTED_S
 from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
+from wattlease.model.shares import QUOTE_LIFE_S
 from wattlease.model.timing import LONG_AGO, LeaseTime
 
 OFFER_LIFE_S = 2.0
@@ -44,7 +45,9 @@ class Arrivals:
     ) -> None:
         self._offered_at = now
         self._announced_at: dict[int, LeaseTime] = {}
-        self._quoted_until = LONG_AGO
+        in_a_fleet = allocations.ledger.state.fleet.names is not None
+        self._quoted_until = now + QUOTE_LIFE_S if in_a_fleet else LONG_AGO
+        """An earlier leader may have quoted just now."""
         self._waits_until: dict[int, LeaseTime] = {}
         """By announced job: when the last quote to a fleet that did not count it lapses."""
         self.announced: list[Arrival] = []
@@ -68,6 +71,11 @@ class Arrivals:
     def has_offered(self, now: LeaseTime) -> bool:
         """Whether some offer still stands."""
         return now < self._offered_at + OFFER_LIFE_S
+
+    def is_outwaited(self, since: Floats, now: LeaseTime) -> Mask:
+        """Whether all that was offered or quoted before each of these times has lapsed."""
+        quoted_until = np.minimum(since + QUOTE_LIFE_S, self._quoted_until)
+        return np.maximum(since + OFFER_LIFE_S, quoted_until) <= now
 
     def announce(self, starts: dict[int, Arrival], now: LeaseTime) -> set[int]:
         """Of these jobs, those that can start without undoing an offer that has just been made."""
