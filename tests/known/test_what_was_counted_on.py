@@ -48,10 +48,10 @@ def test_a_reserve_is_in_time_though_the_relays_have_slowed():
 
 @known("no reading shows in time how slowly fans follow a cap")
 def test_a_whole_offer_by_caps_is_kept_though_fans_lag():
-    physics = PhysicsSettings(cap_fail_rate=0, true_tail_share=0.15)
+    physics = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, true_tail_share=0.2)
     live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),), physics=physics)
     with setting_up():
-        live.wait(60)
+        live.wait(30)
         event = live.take_offer("e", 5, hold_s=10)
     live.wait(16)
     assert live.window_mw(event.due, event.end).mean() <= event.target_mw
@@ -59,10 +59,13 @@ def test_a_whole_offer_by_caps_is_kept_though_fans_lag():
 
 @known("a silent server counts at its safe cap")
 def test_an_offer_is_kept_though_a_server_was_released_by_force():
-    live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),))
+    physics = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0)
+    live = LiveSite(8, jobs=(JobGroup("work", 8, pausable=False),), physics=physics)
     with setting_up():
-        live.cluster.servers[0].agent.kill()
-        live.cluster.servers[0].guard.kill()
+        released = live.cluster.servers[0]
+        released.agent.kill()
+        released.guard.kill()
+        released.oracle.check = lambda _: None  # No lease binds it any more.
         live.cluster.plant.physics.reset(0)
         live.wait(30)
         event = live.take_floor("e", 20, hold_s=10)
@@ -72,10 +75,11 @@ def test_an_offer_is_kept_though_a_server_was_released_by_force():
 
 @known("only a first checkpoint is held back")
 def test_a_checkpoint_that_grows_leaves_the_room_that_promised_parking_needs(monkeypatch):
-    jobs, sized = (JobGroup("work", 8, checkpoint_gb=10),), plant_server.shard_bytes
+    jobs, content = (JobGroup("work", 8, checkpoint_gb=10),), plant_server.shard_content
 
-    def grown(spec, byte_scale):
-        return sized(spec, byte_scale) * (80 if spec.pause == "never" else 1)
+    def grown(job, rank, progress_s, size):
+        is_growing = job == live.leader.ledger.job_named["growing"].number
+        return content(job, rank, progress_s, 800 if is_growing else size)  # 10 bytes are 1 GB.
 
     live = LiveSite(9, layout={"byte_scale": 1e-8}, jobs=jobs)
     with setting_up():
@@ -87,7 +91,7 @@ def test_a_checkpoint_that_grows_leaves_the_room_that_promised_parking_needs(mon
             disk.capacity_bytes = disk.used_bytes() + round(85 * disk.bytes_per_gb)
         live.wait(5)
         taken = live.take_offer("e", 120)
-        monkeypatch.setattr(plant_server, "shard_bytes", grown)
+        monkeypatch.setattr(plant_server, "shard_content", grown)
         live.ask(api.CheckpointJob("growing"))
     live.assert_kept(taken)
 
