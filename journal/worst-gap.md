@@ -18,35 +18,49 @@ The tolerated ripple takes 30% more.
 | by job, filling each phase up to the gap that fits | Not built. A job's start or end changes what others may give, and floors must not depend on that. By arithmetic it gives 1.3 MW more than the next row on `rated`. |
 | **by server type, lowest slices first, from the inventory alone** | Built. It is a trait of the job, like being too large to slice, so floors, the plan and the ladder need no change. Sites of under 60 servers are not affected. |
 
-The patch is [worst-gap.patch](worst-gap.patch):
+A third choice, a fixed subset of a tall type's servers, was not built. On `rated` 77 GPU servers would fit beside the CPU servers, which is about 0.2 MW by arithmetic, and no scenario's answer would change.
 
-- `ramp_limit.sliceable_types(site)` sorts the types by `min_cap_w - idle_w`, and drops the tallest until the 5% tallest servers of the rest come to `0.6 * ramp_mw_per_s` at most.
-- `traits.is_too_large_to_slice` and `traits.can_pause_together` refuse slices to the other types.
-- A site setting, `slice_gap_mw`, replaces that 60% where the grid allows a larger beat. It is packed only if set, as `slice_overshoot` is.
+The first version was left unapplied for its cost. It is now the default, in `model/slice_gaps.py`:
 
-On `rated`, 600 GPU servers make 2.1 MW and 600 CPU servers 0.38 MW, so only CPU jobs are sliced. These offers are from the leader alone, with arrays for agents, one run each:
+- Types are taken in the order of `min_cap_w * (1 + slice_overshoot) - idle_w`, while the 5% tallest servers among them come to `0.6 * ramp_mw_per_s` at most.
+- That gap is taken from the slices' room, from the pace that promises rest on, and from a probe's room.
+- While any slices last, the book has a standing claim for the gap that the rest of the budget could open.
+- `slice_gap_mw` adds what it is over the limit to the 60%, and takes as much from each of those claims.
 
-| deadline | today | with the rule |
+The choice of types alone was not enough. On 100 servers whose gap is 58% of the limit, five that crashed from 1 s before a window's end to 4 s after it made rises of up to 114% without the claims. With them, the runs that were measured reached 88%.
+
+## What it costs
+
+These offers are of `rated`, from the leader alone, with arrays for agents, one run each. Only CPU jobs are sliced by default.
+
+| deadline | `"any"` | default |
 | --- | --- | --- |
 | 1 s | 17.8 MW | 4.9 MW |
-| 2 s | 17.8 MW | 5.2 MW |
-| 10 s | 19.4 MW | 12.1 MW |
-| 60 s | 19.4 MW | 12.1 MW |
+| 2.5 s | 17.9 MW | 7.0 MW |
+| 4 s | 18.0 MW | 10.6 MW |
+| 10 s | 19.4 MW | 11.9 MW |
 
-The brief's 6 MW in 10 s is accepted under both.
+The brief's 6 MW in 10 s fits under both, and `giant` offers 15.0 MW in 10 s by default. `called`, `stacked`, `droop`, `follow` and `portfolio` ask for more than the default offers, so they state the setting.
+The demo slices as before, and passes in the simulator.
 
-With the patch, the expected failures `test_crash_after_the_window.py` and `test_gangs_of_one_phase_end.py` pass, since those sites then slice nothing.
+Power comes back more slowly where the gap takes much of the limit. On `rated` 4.9 MW came back in 33 s. Twenty servers whose one slice is 28% of the limit took 100 s in place of 30. The 100 servers above took over 130 s in place of 20.
 
-**It is not applied.** It takes 73% off the one-second offer, and as the next section says, it is not yet the whole guarantee. It also turns slices off in every test of a large site with a tight ramp limit.
-6 of the 14 tests in `test_spare_gangs.py` failed, and the other files were not run. Those tests would have to state `slice_gap_mw`, and the README's figures would have to be measured again.
+Under the default, 64 drawn plans with sliced jobs inside the budget ran with no excuse for gaps, and none passed the limit. Seeds 101 and 228 passed the book, as they do without the rule.
 
-## What the patch still lacks
+## Formats and old plans
 
-- After a window the book fills the limit with raises, so a gap on top of them passes it. Ordinary raises would have to leave the worst gap free while any slices last. On `rated` that leaves about a fifth of the limit, by arithmetic.
-- Jobs that end by themselves can be more than 5% of the servers. That is covered only on a site of one server type that is too tall, where nothing is sliced.
-- A site that states `slice_gap_mw` has the beat after a window too, since its target needs the slices until the window's last moment.
-- An upgrade must not sink a booking. Format 5 cannot hold the setting, so an inventory from it must slice as before until a `site apply`. One way is for the site file's reader to fill in the default, and only where it takes a type's slices away, so that a packed site with no value means the old rule.
-- A site change that takes a type's slices away must be refused while a commitment rests on them. That was not tested.
+A packed site with no value has the old rule, and `"any"` is packed so. Only the readers of site files and scenario files fill in the default, so stored plans and seeds run as they did.
+`site apply` leaves the setting out while format 5 is in use. A leader of 0.5.0 would log it unread, and it would then take effect unjudged at the upgrade.
+
+## What failed
+
+- At first the whole gap was taken from every probe's room. A batch cannot beat by more than the peak of all its slices, and a small site might have measured nothing, so only the bound for many small jobs has the gap now.
+- The setting that `check` named was at first the least that admits every type. That left gangs no room, so it now names the limit plus the whole gap.
+
+## What is left
+
+- A site that states `slice_gap_mw` has the beat after a window too, since its target needs the slices until the window's last moment. To keep the claim whole after the window would not help: on `rated` the gap is twice the limit, and slower releases would only prolong it.
+- Jobs that end by themselves can be more than 5% of the servers. With 12, 25 and 45 of 106 jobs cancelled before a deep booking, rises stayed under 85% of the limit, but nothing bounds that.
 
 ## Rises that pass the book, and not the limit
 

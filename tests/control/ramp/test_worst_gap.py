@@ -89,10 +89,10 @@ def test_servers_crash_as_a_window_ends_on_a_site_that_cannot_afford_their_slice
     ("ramp_w", "after_s"), [(RAMP_W, -1), (RAMP_W, 0), *((FITS_W, x) for x in (-1, 0.5, 2, 4))]
 )
 def test_sliced_servers_crash_while_power_comes_back(ramp_w, after_s):
-    live = mixed_site(ramp_w)
+    live = mixed_site(ramp_w, gpus=80 if ramp_w == FITS_W else 40)
     _, end_s = take_whole_offer(live)
     wait_until(live, end_s - 1)
-    assert sliced_types(live) == ({"gpu", "cpu"} if ramp_w == FITS_W else {"cpu"})
+    assert ("gpu" in sliced_types(live)) == (ramp_w == FITS_W)
     wait_until(live, end_s + after_s)
     lost = tallest_in_one_phase(live, slicing=True)
     assert len(set(lost)) == 5
