@@ -54,3 +54,15 @@ def test_a_file_in_place_of_the_folder_is_named_and_left(tmp_path):
     result = run("files", tmp_path / "taken")
     assert result.exit_code == 1 and "taken" in result.output
     assert (tmp_path / "taken").read_text() == "mine"
+
+
+def test_the_relays_unit_gives_its_folder_in_a_way_that_the_last_release_ignores(monkeypatch):
+    """0.5.0 has no `--state`, and going back to it does not change the unit."""
+    unit, started = (ROOT / "deploy" / "wattlease-relay@.service").read_text(), []
+    [words] = [line.split()[1:] for line in unit.splitlines() if line.startswith("ExecStart=")]
+    assert [word for word in words if word.startswith("--")] == ["--keys"]
+    assert "StateDirectory=wattlease/%i" in unit
+    monkeypatch.setenv("STATE_DIRECTORY", "/var/lib/wattlease/relay1")
+    monkeypatch.setattr("wattlease.cli.run._identify", lambda *_: ())
+    monkeypatch.setattr("wattlease.daemons.relay.run_relay", lambda state: started.append(state))
+    assert (run(*words).exit_code, started) == (0, [Path("/var/lib/wattlease/relay1")])

@@ -54,7 +54,11 @@ def relay(
     keys_folder: KeysOption = places.KEYS,
     state: Annotated[
         Path | None,
-        typer.Option(help="Where it keeps what it is armed with.", show_default="the key folder"),
+        typer.Option(
+            help="Where it keeps what it is armed with.",
+            envvar="STATE_DIRECTORY",
+            show_default="the key folder",
+        ),
     ] = None,
 ) -> None:
     """Pass leases to agents and their reports to the leader."""

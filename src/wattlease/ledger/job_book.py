@@ -155,6 +155,7 @@ class JobBook:
         state.last_token = max(state.last_token, found.token)
         self._occupy(job, found.token, found.servers, (), found.phase_s, record)
         job.note, job.slice_terms = "", found.slice_terms
+        job.done_ranks = found.done_ranks
         if len(found.servers) < job.spec.servers:
             job.why, job.then, job.note = "crashed", "queued", "some of its ranks were not found"
             self._enter(job, "stopping")

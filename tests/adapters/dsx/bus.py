@@ -117,7 +117,7 @@ class Sender:
         with subprocess.Popen([program, "-c", "mosquitto.conf"], cwd=self.folder) as process:
             try:
                 until(self._is_listening)
-                yield
+                yield process
             finally:
                 process.kill()
 

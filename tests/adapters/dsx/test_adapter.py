@@ -39,7 +39,7 @@ T = 1_800_000_000
 class Agent:
     """It is its own broker."""
 
-    is_connected = is_caught_up = True
+    is_connected = is_caught_up = answers = True
 
     def __init__(self, folder):
         self.now_s, self.state = T, folder / "state"
@@ -55,6 +55,9 @@ class Agent:
         self.link = LimitLink(site, table.feeds.values(), self.cluster, log, calendar)
         keys = FlexKeys(table, self.sender.folder)
         self.adapter = DsxAdapter(table, keys, self.state, self, self.link, log, calendar)
+
+    def has_answered_since(self, *_):
+        return self.answers
 
     def gets(self, payload):
         self.adapter.receive(COMMANDS, payload)
@@ -331,6 +334,24 @@ def test_no_limit_rises_while_the_broker_may_hold_an_extension_but_one_may_fall(
     assert None not in agent.cluster.taken
     agent.is_caught_up = True
     assert agent.at(T + 302) is None
+
+
+def test_a_target_ends_only_once_the_broker_has_answered_since_but_a_message_needs_no_answer(agent):
+    agent.sets(target(25))
+    agent.answers = False
+    assert agent.sets(target(30, end_s=T + 100), target(None, T + 100)) == 30
+    assert agent.at(T + 101) == 30
+    agent.answers = True
+    assert agent.at(T + 102) is None
+
+
+def test_a_target_that_has_ended_is_lifted_from_a_folder_that_never_saw_it_start(agent):
+    agent.sets(target(25, T + 100, T + 200))
+    old = (agent.state / NAME).read_bytes()
+    assert agent.at(T + 101) == 25
+    (agent.state / NAME).write_bytes(old)
+    agent.restart()
+    assert agent.at(T + 201) is None
 
 
 @pytest.mark.parametrize("away", ["adapter", "cluster"])

@@ -1,6 +1,8 @@
 """The adapter and a real broker."""
 
 import json
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -96,6 +98,27 @@ def test_an_extension_behind_a_backlog_is_heard_before_the_old_end_is_obeyed(tmp
             assert cluster.taken == [25, 24]
             publish(sender.command(target(None)))
             until(lambda: cluster.taken == [25, 24, None])
+
+
+def test_a_round_trip_is_made_before_a_target_ends(tmp_path):
+    sender, cluster, ahead_s = Sender(tmp_path), LimitCluster(), [0]
+
+    def calendar():
+        return time.time() + ahead_s[0]
+
+    with sender.broker() as broker, sender.connected() as publish:
+        with adapter(sender, cluster, Lines(), calendar=calendar):
+            until(lambda: cluster.check_ins > 1)
+            publish(sender.command(target(25, end_s=time.time() + 3600)))
+            until(lambda: sender.active_mw() == 25)
+            broker.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, broker.pid, os.WSTOPPED)
+            ahead_s[0] = 3601
+            time.sleep(1)
+            taken = list(cluster.taken)
+            broker.send_signal(signal.SIGCONT)
+            until(lambda: cluster.taken == [25, None])
+    assert taken == [25]
 
 
 def test_a_refused_subscription_is_asked_for_again_and_counts_as_silence(tmp_path):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.events.test_reserves import take_offer
 from tests.control.jobs.test_rehearsals import RULE, job, running
+from tests.control.jobs.test_restored_promises import BackedUp
 from tests.control.jobs.test_troubled_saves import fail_over
 from tests.control.live import LiveSite
 from wattlease.model import api
@@ -111,6 +112,23 @@ def test_a_finished_rank_is_not_run_again_though_no_checkpoint_says_so(monkeypat
     live.wait(20)
     assert not job(live).checkpoint
     assert {start.rank: start.done for start in starts} == {0: False, 1: True}
+
+
+def test_a_restore_learns_from_a_rank_that_it_was_started_as_finished():
+    live, rule = BackedUp(4, jobs=()), replace(RULE, independent=True)
+    live.ask(api.SubmitJob("j", JobSpec("work", servers=2, checkpoint="exit", on_exit=rule)))
+    live.wait(5)
+    live.back_up()
+    first = job(live)
+    lost, finished = (live.cluster.site.index_of[name] for name in first.servers)
+    live.leader.jobs.hear(finished, WantsSave(first.token), live.snapshot().now)
+    live.wait(1)
+    failures = live.leader.jobs.instances.failures
+    failures.exited(live.leader.ledger.job_named["j"], [lost], live.snapshot().now)
+    live.wait(20)
+    assert (token := job(live).token) > first.token
+    live.restore()
+    assert (job(live).token, live.leader.ledger.job_named["j"].done_ranks) == (token, (1,))
 
 
 def test_a_job_that_a_reserve_keeps_on_a_drained_server_says_so():

@@ -52,6 +52,8 @@ class DsxAdapter:
         self._plans = {tag: LoggedPlan(self.link, id) for tag, id in tags.items()}
         self._replays = ReplayGuard(self.folder, self.settings.reused_signatures, self.log)
         self._received = 0
+        self._heard_s = -math.inf
+        """When the last message that changed a target was sent."""
         self._logged = dict.fromkeys(tags, -1)
         """By feed: how many of the messages received so far have their effect in the log."""
         self._compared: set[str] = set()
@@ -101,6 +103,7 @@ class DsxAdapter:
             return None
         if changed:
             self._timelines.update(changed)
+            self._heard_s = min(command.origin.time_us / 1e6, now_s)
             self._save()
             self.log("message_taken", id=command.origin.id, feeds=list(changed))
             self._newly_set.update(changed)
@@ -139,7 +142,7 @@ class DsxAdapter:
         timeline = known.advanced(self.calendar(), deadline_s, reading.number)
         limit = timeline.limit
         rises = limit and reading.limit_mw is not None and limit.limit_mw > reading.limit_mw
-        waits = rises and not self.broker.is_caught_up
+        waits = rises and not self._has_heard_all(timeline)
         if (kept := known if waits else timeline) is not self._timelines[tag]:
             self._timelines[tag] = kept
             self._save()
@@ -153,6 +156,14 @@ class DsxAdapter:
             raise ApiError("conflict", "another sender's limit has a higher number")
         self._untaken.discard(tag)
 
+    def _has_heard_all(self, timeline: FeedTimeline) -> bool:
+        """Whether every message has come that was sent before the present target began."""
+        now_s = self.calendar()
+        since_s = timeline.since(now_s)[0].start_s
+        return self.broker.is_caught_up and (
+            self._heard_s >= since_s or self.broker.has_answered_since(since_s, now_s)
+        )
+
     def _compared_with(self, tag: str, reading: LimitReading) -> FeedTimeline:
         """If our file is lost or old, the cluster has a limit that is newer than all in it.
 
@@ -162,12 +173,16 @@ class DsxAdapter:
         timeline, latest = self._timelines[tag], reading.latest
         is_first = tag not in self._compared
         self._compared.add(tag)
-        if is_first and (logged := self._plans[tag].targets):
+        if logged := self._plans[tag].targets if is_first else []:
             timeline, is_first = timeline.recovering(logged, self.calendar()), False
         if timeline.limit and timeline.limit.number == reading.number:
             self._untaken.discard(tag)
         if latest is None or not timeline.is_behind(reading.number):
             return timeline
+        if planned := [
+            x.limit_mw for x in logged if math.isclose(x.limit_mw, latest.limit_mw or 0)
+        ]:
+            timeline = timeline.lowered(planned[0], reading.number)  # We sent it, and must end it.
         if not is_first:
             return timeline.outnumbered(reading.number, send_again=tag in self._untaken)
         self.log("limit_adopted", feed=tag, limit_mw=latest.limit_mw, set_by=latest.set_by)

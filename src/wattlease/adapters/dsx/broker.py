@@ -1,6 +1,7 @@
 """The connection to the MQTT broker. paho runs it in a thread, and connects again by itself."""
 
 import asyncio
+import math
 import sys
 import threading
 import time
@@ -49,6 +50,9 @@ class BrokerSession:
         self._unacknowledged: deque[tuple[int, MQTTMessage]] = deque()
         """Of this connection, each with its place among all that have been delivered."""
         self._acknowledging = threading.Lock()
+        self._asked: deque[float] = deque()
+        """When each round trip that is under way began, by the clock of whoever asked for it."""
+        self._answered_s = -math.inf
         self._mqtt = mqtt = Client(
             CallbackAPIVersion.VERSION2,
             f"wattlease-{settings.agent}",
@@ -73,6 +77,19 @@ class BrokerSession:
     @property
     def is_connected(self) -> bool:
         return self._mqtt.is_connected()
+
+    def has_answered_since(self, since_s: float, now_s: float) -> bool:
+        """Whether a round trip that began then or later has ended. If not, one is begun.
+
+        A path that has gone dark looks connected until the keep-alive fails.
+        """
+        with self._acknowledging:
+            if self._answered_s >= since_s:
+                return True
+            is_asked = any(asked_s >= since_s for asked_s in self._asked)
+        if not is_asked:
+            self._begin_round_trip(now_s)
+        return False
 
     def publish(self, topic: str, payload: bytes, qos: int) -> None:
         """With no connection, it is sent when there is one again."""
@@ -133,6 +150,8 @@ class BrokerSession:
         if code.is_failure:
             self._log.rarely("broker_refused", why=str(code))
         else:
+            with self._acknowledging:
+                self._asked.clear()
             self._connected_s, self._had_backlog = time.time(), True
             self._unheard = [command_topic(sender) for sender in self._settings.senders]
             self._subscribe()
@@ -163,11 +182,17 @@ class BrokerSession:
         elif self._had_backlog:
             self._had_backlog = False
         elif not self._unheard:
-            # A broker must answer this, though we never subscribe to our own topic.
-            self._mqtt.unsubscribe(agent_topic(self._settings.agent, STATUS))
+            self._begin_round_trip(-math.inf)
+
+    def _begin_round_trip(self, now_s: float) -> None:
+        with self._acknowledging:
+            self._asked.append(now_s)
+        # A broker must answer this, though we never subscribe to our own topic.
+        self._mqtt.unsubscribe(agent_topic(self._settings.agent, STATUS))
 
     def _round_trip_ended(self) -> None:
         with self._acknowledging:
+            self._answered_s = self._asked.popleft() if self._asked else -math.inf
             self._note_held_messages()
             self.is_caught_up = not (self._had_backlog or self._unheard)
 

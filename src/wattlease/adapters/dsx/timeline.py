@@ -105,7 +105,7 @@ class FeedTimeline(Struct, frozen=True):
         return FeedTimeline(tuple(targets), seen, self.limit)
 
     def lowered(self, limit_mw: float, number: int) -> "FeedTimeline":
-        """The leader has taken this limit from our plan, so it is for us to end."""
+        """The cluster has this limit from our plan, so it is for us to end."""
         last = self.limit or NumberedLimit(number, limit_mw, 0.0, TargetOrigin())
         if self.limit and (last.number > number or last.limit_mw == limit_mw):
             return self

@@ -259,7 +259,8 @@ class RollCaller:
         elif spec and (whole or no_more_ranks) and not self.allocations.asleep[servers].any():
             names = tuple(self._inventory.names[server] for server in servers)
             terms = SliceTerms.giving(spec, reply.run_s)
-            place = reply.token, names, reply.phase_s, reply.owner, terms
+            done = tuple(rank for rank in sorted(ranks) if self._described[ranks[rank]].done)
+            place = reply.token, names, reply.phase_s, reply.owner, terms, done
             self.decisions.decide(
                 reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place)
             )
