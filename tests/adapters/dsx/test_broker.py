@@ -106,18 +106,21 @@ def test_a_round_trip_is_made_before_a_target_ends(tmp_path):
     def calendar():
         return time.time() + ahead_s[0]
 
-    with sender.broker() as broker, sender.connected() as publish:
-        with adapter(sender, cluster, Lines(), calendar=calendar):
-            until(lambda: cluster.check_ins > 1)
-            publish(sender.command(target(25, end_s=time.time() + 3600)))
-            until(lambda: sender.active_mw() == 25)
-            broker.send_signal(signal.SIGSTOP)
-            os.waitid(os.P_PID, broker.pid, os.WSTOPPED)
-            ahead_s[0] = 3601
-            time.sleep(1)
-            taken = list(cluster.taken)
-            broker.send_signal(signal.SIGCONT)
-            until(lambda: cluster.taken == [25, None])
+    with (
+        sender.broker() as broker,
+        sender.connected() as publish,
+        adapter(sender, cluster, Lines(), calendar=calendar),
+    ):
+        until(lambda: cluster.check_ins > 1)
+        publish(sender.command(target(25, end_s=time.time() + 3600)))
+        until(lambda: sender.active_mw() == 25)
+        broker.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, broker.pid, os.WSTOPPED)
+        ahead_s[0] = 3601
+        time.sleep(1)
+        taken = list(cluster.taken)
+        broker.send_signal(signal.SIGCONT)
+        until(lambda: cluster.taken == [25, None])
     assert taken == [25]
 
 
