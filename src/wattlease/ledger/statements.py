@@ -1,9 +1,12 @@
 """The history and monthly statements, from the ledger alone."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from itertools import groupby
 from operator import itemgetter
+from typing import TypeVar
 
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
@@ -28,8 +31,14 @@ from wattlease.model.chronicle import (
 )
 from wattlease.model.shares import HOLD_PREFIX
 from wattlease.model.views import OFFER_DEADLINES_S
+from wattlease.replication.pieces import Pieces, at_once
 
 LONGEST_DEADLINE = timedelta(days=1)
+LOOKED_AT, STATED = 2000, 50
+"""Records in one piece of a statement: of those that may belong in it, and of those that do."""
+
+Given = TypeVar("Given")
+Made = TypeVar("Made")
 
 
 def history(request: api.GetHistory, state: State) -> list[HourView]:
@@ -41,43 +50,78 @@ def history(request: api.GetHistory, state: State) -> list[HourView]:
 
 
 def statement(request: api.GetStatement, site: str, state: State, at: datetime) -> Statement:
+    return at_once(statement_in_pieces(request, site, state, at))
+
+
+def statement_in_pieces(
+    request: api.GetStatement, site: str, state: State, at: datetime
+) -> Pieces[Statement]:
+    """Entries may be applied between two pieces. It has the records that there were at first."""
     since, until = _edges(request)
     if (gone := state.forgotten_until) and since < gone:
         raise ProblemError(
             "not_found", f"records are kept for 13 months, and some up to {gone:%Y-%m-%d} are gone"
         )
-    earliest = since - LONGEST_DEADLINE  # To work out when each of 13 months was due takes long.
-    near = (event for event in state.events.values() if earliest <= event.start < until)
-    asked = [event for event in near if since <= event.due < min(until, at)]
-    asked = [event for event in asked if not event.request.rack]  # Those are sold to nobody.
+    every, sold = list(state.events.values()), list(state.reserves.values())
+    standing, hours = list(state.standing_limits.values()), _between(state.hours, since, until)
+    buyers = {x.name for x in state.access.tokens.values() if x.role in ("grid", "fleet")}
+    asked = yield from _gathered(every, partial(_due_between, since, min(until, at)), LOOKED_AT)
     accepted = sorted((x for x in asked if x.target_w is not None), key=lambda x: x.due)
-    events, hours = [*map(_stated, accepted)], _between(state.hours, since, until)
+    complete = until <= at and all(event.closed for event in accepted)
+    events = yield from _gathered(accepted, partial(map, _stated), STATED)
+    terms = yield from _gathered(
+        accepted if request.terms else [], partial(map, lambda x: _stated_terms(x, buyers)), STATED
+    )
     available_s = _available_s(hours, state.reserves, since, until)
     fired = Counter(event.reserve for event in events)
     missed = Counter(event.reserve for event in events if event.verdict in ("missed", "short"))
-    buyers = {x.name for x in state.access.tokens.values() if x.role in ("grid", "fleet")}
-    reserves = []
-    for name, reserve in state.reserves.items():
-        periods = reserve.periods
-        if not (periods and periods[0][0] < until and (since < periods[-1][1] or name in fired)):
-            continue
-        if (sold_s := _sold_s(reserve, since, min(until, at))) or fired[name]:
-            spans_h = sold_s / HOUR_S, min(available_s[name], sold_s) / HOUR_S
-            reserves.append(
-                StatedReserve(name, reserve.request.mw, *spans_h, fired[name], missed[name])
-            )
+
+    def stated_reserves(some: list[ReserveRecord]) -> Iterator[StatedReserve]:
+        for reserve in some:
+            name, periods = reserve.request.id, reserve.periods
+            if (
+                not periods
+                or until <= periods[0][0]
+                or (periods[-1][1] <= since and not fired[name])
+            ):
+                continue
+            if (sold_s := _sold_s(reserve, since, min(until, at))) or fired[name]:
+                spans_h = sold_s / HOUR_S, min(available_s[name], sold_s) / HOUR_S
+                yield StatedReserve(name, reserve.request.mw, *spans_h, fired[name], missed[name])
+
+    reserves = yield from _gathered(sold, stated_reserves, LOOKED_AT)
+    limits = yield from _gathered(standing, lambda x: stated_limits(x, since, until), STATED)
     return Statement(
         site=site,
         month=request.month,
-        complete=until <= at and all(event.closed for event in accepted),
+        complete=complete,
         events=events,
         reserves=reserves,
-        standing_limits=list(stated_limits(state.standing_limits.values(), since, until)),
+        standing_limits=limits,
         refused=len(asked) - len(accepted),
         watched_h=sum(x.watched_s * _inside(x, since, until) for x in hours) / HOUR_S,
         consumed_mwh=sum(x.energy_j * _inside(x, since, until) for x in hours) / HOUR_S / 1e6,
-        terms=[_stated_terms(event, buyers) for event in accepted] if request.terms else [],
+        terms=terms,
     )
+
+
+def _gathered(
+    records: list[Given], make: Callable[[list[Given]], Iterable[Made]], in_a_piece: int
+) -> Pieces[list[Made]]:
+    """A short list takes no piece of its own."""
+    made: list[Made] = []
+    for first in range(0, len(records), in_a_piece):
+        if len(records) > in_a_piece:
+            yield
+        made += make(records[first : first + in_a_piece])
+    return made
+
+
+def _due_between(since: datetime, until: datetime, events: list[EventRecord]) -> list[EventRecord]:
+    """Without those of racks, which are sold to nobody."""
+    earliest = since - LONGEST_DEADLINE  # To work out when each of 13 months was due takes long.
+    near = (event for event in events if earliest <= event.start < until)
+    return [event for event in near if since <= event.due < until and not event.request.rack]
 
 
 def _edges(request: api.GetStatement) -> tuple[datetime, datetime]:

@@ -44,6 +44,7 @@ _Unhurried = (
     | api.CancelSchedule
 )
 """Nothing is shed for these, so they must not take the time of a request for which something is."""
+_ManySteps = api.SubmitSchedule | api.PreviewSchedule | api.GetStatement
 
 
 class LeaderTerm(NamedTuple):
@@ -190,9 +191,8 @@ class RequestRouter:
                 self._dispatch(number, waiting, now)
 
     def _judging_s(self, waiting: _Waiting) -> float:
-        """A schedule is judged over many steps, which are waited for while there is a leader."""
-        is_schedule = isinstance(waiting.request, api.SubmitSchedule | api.PreviewSchedule)
-        return JUDGING_S if is_schedule and self.route else 0.0
+        """Some requests take many steps, which are waited for while there is a leader."""
+        return JUDGING_S if isinstance(waiting.request, _ManySteps) and self.route else 0.0
 
     def _why_unanswered(self) -> str:
         why = "the leader has not answered" if self.route else "there is no leader"
