@@ -21,7 +21,8 @@ def hello(name):
     return outgoing.read()
 
 
-def test_a_new_client_is_greeted_before_most_of_a_flood_that_came_first():
+def greeted_before_the_grid(flooding):
+    """The flood comes from these addresses, and then the grid from 127.0.0.1."""
     tls, greeted = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), []
     trustme.CA().issue_cert("127.0.0.1").configure_cert(tls)
     tls.sni_callback = lambda _, name, __: greeted.append(name)
@@ -29,13 +30,17 @@ def test_a_new_client_is_greeted_before_most_of_a_flood_that_came_first():
     async def story(sockets):
         connections, port = Connections(), free_port()
         await connections.listen(web.Server(None), f"127.0.0.1:{port}", tls)
-        for name, source in [("flood", "127.0.0.2")] * FLOOD + [("grid", "127.0.0.1")]:
+        for name, source in [*(("flood", x) for x in flooding), ("grid", "127.0.0.1")]:
             client = socket.create_connection(("127.0.0.1", port), 60, (source, 0))
             sockets.enter_context(client).sendall(hello(name))
-        while len(greeted) <= FLOOD:
+        while len(greeted) <= len(flooding):
             await asyncio.sleep(0.01)
         await connections.close()
 
     with ExitStack() as sockets:
         asyncio.run(asyncio.wait_for(story(sockets), 60))
-    assert greeted.index("grid") < FLOOD / 2
+    return greeted.index("grid")
+
+
+def test_a_new_client_is_greeted_before_most_of_a_flood_that_came_first():
+    assert greeted_before_the_grid(["127.0.0.2"] * FLOOD) < FLOOD / 2

@@ -219,8 +219,9 @@ class RankLifecycle:
             phase_s, run_s = 0.0, None if start.sliceable else 0.0
             if start.pattern:
                 phase_s, run_s = start.pattern.phase_s, start.pattern.run_s
-            told = start.job_id, start.spec, phase_s, start.owner, run_s, start.done
-            reply = Described(token, held.job, held.rank, *told)
+            told = start.job_id, start.spec, phase_s, start.owner, run_s
+            began = start.done, start.number, start.rehearsal
+            reply = Described(token, held.job, held.rank, *told, *began)
         self.replies.append(reply)
 
     def begin_history(self) -> None:

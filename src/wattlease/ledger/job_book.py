@@ -156,6 +156,10 @@ class JobBook:
         self._occupy(job, found.token, found.servers, (), found.phase_s, record)
         job.note, job.slice_terms = "", found.slice_terms
         job.done_ranks = found.done_ranks
+        if found.is_never_told:
+            job.rehearsal = "failed"
+        if found.began_with:
+            state.roll_call.began_with[job.number] = found.began_with
         if len(found.servers) < job.spec.servers:
             job.why, job.then, job.note = "crashed", "queued", "some of its ranks were not found"
             self._enter(job, "stopping")

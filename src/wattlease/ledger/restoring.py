@@ -23,10 +23,11 @@ def doubt_servers(
     state.last_job = last_job
     known = packing.contents(state.inventory.packed).servers if state.inventory else listed
     earlier = state.roll_call if state.roll_call and state.roll_call.revision is not None else None
+    began_with = state.roll_call.began_with if state.roll_call else {}
     state.roll_call = RollCall(first_term, last_job, len(set(listed).difference(known)), known_job)
     state.roll_call.revision = state.inventory.number if state.inventory else None
     state.roll_call.history = earlier.history if earlier else state.history
-    state.roll_call.has_doubts = True
+    state.roll_call.has_doubts, state.roll_call.began_with = True, began_with
     state.asleep = dict.fromkeys(state.asleep, "waking")
     if state.memory.catch_ups:  # They may have ended, and then their targets bind again.
         state.memory.catch_ups = []

@@ -354,6 +354,16 @@ def test_a_target_that_has_ended_is_lifted_from_a_folder_that_never_saw_it_start
     assert agent.at(T + 201) is None
 
 
+def test_a_step_that_a_lower_one_overtakes_before_it_is_sent_keeps_its_own_deadline(agent):
+    agent.sets(target(40))
+    agent.now_s = T + 12
+    for after_s, limit_mw in [(10, 30), (11, 25)]:
+        agent.adapter.receive(COMMANDS, agent.command(target(limit_mw), at_s=T + after_s))
+    agent.at(T + 12)
+    agent.at(T + 13)
+    assert agent.cluster.taken == [40, 30, 25]
+
+
 @pytest.mark.parametrize("away", ["adapter", "cluster"])
 def test_a_later_message_does_not_move_a_targets_deadline(agent, away):
     agent.at(T)

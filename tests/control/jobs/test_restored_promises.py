@@ -343,3 +343,14 @@ def test_a_change_is_missed_though_the_backup_has_had_more_of_them_in_an_earlier
     assert live.event("e", 10, limit_mw=0.014).result == "refused"
     live.change(servers=moved)
     assert live.status().roll_call is None
+
+
+@pytest.mark.parametrize("saved_since", [False, True])
+def test_a_found_checkpoint_is_an_instances_own_only_if_it_did_not_begin_with_it(saved_since):
+    site = Site()
+    site.do(api.SubmitJob("job", SPEC))
+    site.do(api.MoveJob("job"), 12)
+    assert not saved_since or site.saves("job")
+    site.restore()
+    job = site.leader.core.ledger.job_named["job"]
+    assert (job.state, job.checkpoint.token == job.token) == ("running", saved_since)

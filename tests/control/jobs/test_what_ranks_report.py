@@ -8,6 +8,7 @@ from tests.control.jobs.test_rehearsals import RULE, job, running
 from tests.control.jobs.test_restored_promises import BackedUp
 from tests.control.jobs.test_troubled_saves import fail_over
 from tests.control.live import LiveSite
+from wattlease.ledger.entries import Rehearsed
 from wattlease.model import api
 from wattlease.model.jobs import REHEARSAL_S, JobSpec
 from wattlease.model.ports import SaveError
@@ -129,6 +130,22 @@ def test_a_restore_learns_from_a_rank_that_it_was_started_as_finished():
     assert (token := job(live).token) > first.token
     live.restore()
     assert (job(live).token, live.leader.ledger.job_named["j"].done_ranks) == (token, (1,))
+
+
+def test_a_restore_learns_from_a_rank_that_its_job_failed_its_rehearsal():
+    live = BackedUp(4, jobs=())
+    live.ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=RULE)))
+    live.wait(5)
+    live.back_up()
+    first, record = job(live), live.leader.ledger.job_named["j"]
+    live.leader.jobs.instances.decisions.decide("j", Rehearsed(record.number, first.token, False))
+    live.wait(1)
+    server = live.cluster.site.index_of[first.servers[0]]
+    live.leader.jobs.instances.failures.exited(record, [server], live.snapshot().now)
+    live.wait(20)
+    assert (token := job(live).token) > first.token
+    live.restore()
+    assert (job(live).token, live.leader.ledger.job_named["j"].is_never_told) == (token, True)
 
 
 def test_a_job_that_a_reserve_keeps_on_a_drained_server_says_so():

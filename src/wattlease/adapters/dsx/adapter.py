@@ -18,13 +18,21 @@ from wattlease.adapters.dsx.replays import ReplayGuard
 from wattlease.adapters.dsx.settings import DsxSettings
 from wattlease.adapters.dsx.signing import FlexKeys
 from wattlease.adapters.dsx.state_file import FlexState
-from wattlease.adapters.dsx.timeline import FeedTimeline, TargetOrigin, is_looser
+from wattlease.adapters.dsx.timeline import (
+    FeedTimeline,
+    LoadTarget,
+    NumberedLimit,
+    TargetOrigin,
+    is_looser,
+)
 from wattlease.client.asynchronous import ApiError
 from wattlease.system.logs import Log
 
 TICK_S = 0.1
 """How often the clock is looked at for a target that starts or ends. A command does not wait."""
 HEARTBEAT_S = 2.0
+MOST_OVERTAKEN = 8
+"""Each costs the newest limit the time of a commit."""
 LONGEST_CAUSE = 300
 """In characters. The cause of a refusal can quote the message."""
 
@@ -60,6 +68,8 @@ class DsxAdapter:
         """The feeds whose file has been held against the cluster's limit."""
         self._untaken: set[str] = set()
         """Those whose last limit the cluster is not known to have taken."""
+        self._overtaken: dict[str, list[LoadTarget]] = {tag: [] for tag in tags}
+        """By feed: targets that a lower one has replaced since the last limit was sent."""
         self._newly_set: set[str] = set()
         self._reported_s = -math.inf
 
@@ -102,6 +112,8 @@ class DsxAdapter:
             self.log("message_refused", topic=topic, why=str(error)[:LONGEST_CAUSE])
             return None
         if changed:
+            for tag, timeline in changed.items():
+                self._note_step(tag, self._timelines[tag].since(now_s)[0], timeline.since(now_s)[0])
             self._timelines.update(changed)
             self._heard_s = min(command.origin.time_us / 1e6, now_s)
             self._save()
@@ -112,6 +124,12 @@ class DsxAdapter:
             why = "it is a repeat, or too late" if ours else "it names no feed of dsx.feeds"
             self.log("message_ignored", id=command.origin.id, why=why)
         return command.origin.time_us / 1e6
+
+    def _note_step(self, tag: str, old: LoadTarget, new: LoadTarget) -> None:
+        steps = self._overtaken[tag]
+        steps[:] = [step for step in steps if step.limit_mw > new.limit_mw]
+        if new.limit_mw < old.limit_mw < math.inf and len(steps) < MOST_OVERTAKEN:
+            steps.append(old)
 
     async def dispatch(self, tag: str) -> None:
         """Puts the feed's present limit into the log, and then its targets to come."""
@@ -151,10 +169,28 @@ class DsxAdapter:
         limit_mw = limit.limit_mw if math.isfinite(limit.limit_mw) else None
         sent_at = datetime.fromtimestamp(limit.sent_s, UTC)
         self._untaken.add(tag)
+        await self._send_overtaken(tag, reading, limit)
         receipt = await self.link.send(id, limit_mw, limit.number, sent_at, mandatory=True)
         if receipt.latest.number != limit.number:
             raise ApiError("conflict", "another sender's limit has a higher number")
         self._untaken.discard(tag)
+
+    async def _send_overtaken(self, tag: str, reading: LimitReading, last: NumberedLimit) -> None:
+        """Each step on the way down is due sooner than `last`, unless that is overdue itself."""
+        id, deadline_s = self.settings.feeds[tag], reading.standing.request.deadline_s
+        steps = self._overtaken[tag]
+        for step in steps.copy() if self.calendar() < last.sent_s + deadline_s else ():
+            number = step.origin.time_us
+            lowers = last.limit_mw < step.limit_mw < (reading.limit_mw or math.inf)
+            if lowers and reading.number < number < last.number:
+                sent_s = min(max(step.start_s - deadline_s, number / 1e6), self.calendar())
+                sent_at = datetime.fromtimestamp(sent_s, UTC)
+                try:
+                    await self.link.send(id, step.limit_mw, number, sent_at, mandatory=True)
+                except ApiError as error:
+                    if error.code == "unavailable":  # Any other must not hold up the lower limit.
+                        raise
+        steps.clear()
 
     def _has_heard_all(self, timeline: FeedTimeline) -> bool:
         """Whether every message has come that was sent before the present target began."""

@@ -128,7 +128,9 @@ class Salvage:
             number = min(x for x in sorted(attempts)[-2:] if x > known.number)
         shards = tuple(self._shard(*part) for part in attempts[number].items())
         progress_s = heard.progress_s if known.number < heard.number <= number else known.progress_s
-        return Manifest(number, job.token, progress_s, shards)
+        roll_call = self._state.roll_call
+        is_inherited = roll_call and number <= roll_call.began_with.get(job.number, 0)
+        return Manifest(number, 0 if is_inherited else job.token, progress_s, shards)
 
     def _attempts(self, job: JobRecord) -> Iterator[tuple[int, Holders]]:
         """Those of which every rank's shard is found, each in the order of its ranks."""

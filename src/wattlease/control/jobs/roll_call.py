@@ -260,9 +260,10 @@ class RollCaller:
             names = tuple(self._inventory.names[server] for server in servers)
             terms = SliceTerms.giving(spec, reply.run_s)
             done = tuple(rank for rank in sorted(ranks) if self._described[ranks[rank]].done)
-            place = reply.token, names, reply.phase_s, reply.owner, terms, done
+            place = reply.token, names, reply.phase_s, reply.owner, terms
+            began = done, reply.began_with, reply.rehearsal == "failed"
             self.decisions.decide(
-                reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place)
+                reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place, *began)
             )
 
     def _retire(self, job: JobRecord) -> None:
