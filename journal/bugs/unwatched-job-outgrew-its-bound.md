@@ -14,3 +14,5 @@ The job's swing is moved up to it. The reading must come from a job that has bee
 **Cost.** Such a job now takes its true room under a limit. For some ten readings the excess is also still in its server's learned error. A new leader learns it afresh, in 2 s and up to a swing.
 
 **Tests.** `test_a_job_that_its_agent_has_never_watched_counts_at_what_its_meter_shows`, and the stored plan 381477106.
+
+**Left.** A job that sits at a cap within the meter's error of its declared draw shows nothing. In seed 700000 with a minute's ramp, such a job rose 7.7% over its bound when it was raised. The check allows 7.6%, and had counted it as watched.

@@ -5,6 +5,8 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU
+from wattlease.model import api
+from wattlease.model.jobs import JobSpec
 from wattlease_lab.scenario.schema import JobGroup, JobProfile
 
 
@@ -27,3 +29,17 @@ def test_one_server_that_saw_less_does_not_lower_its_gang(period_s, seen_w, watc
     }
     want_w = snapshot.profiles.want_w(snapshot.allocations, readings, np.ones(4, bool))
     assert want_w == pytest.approx([6000])
+
+
+def test_a_job_that_nobody_has_watched_is_estimated_like_its_workload_and_bounded_as_declared():
+    work = JobProfile("work", GPU.name, 7000, 0.5, true_busy_w=5400)
+    live = LiveSite(6, workloads=(work,), jobs=(JobGroup("work", 5),))
+    [new] = np.flatnonzero(~live.snapshot().has_job)
+    live.send(api.SubmitJob("new", JobSpec("work")))
+    estimates_w, tops_w = [], []
+    for _ in range(100):
+        live.wait(0.1)
+        estimates_w.append((view := live.snapshot()).estimate_w[new])
+        tops_w.append(view.top_w[new])
+    assert max(estimates_w) == pytest.approx(work.true_busy_w, rel=0.04)
+    assert max(tops_w) >= work.busy_w

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, select
+from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, excess, select
 from wattlease.control.frozen import freeze
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.job_columns import FrozenAllocations
@@ -42,6 +42,8 @@ class JobWants(NamedTuple):
     units: Units
     seen: _Swing
     most: _Swing
+    overstated_w: Floats | None = None
+    """How far `seen` is over its workload's usual draw, where no agent has watched the job."""
     shown: ShownDraws = NONE_SHOWN
 
     def hold_for(self, units: Units, now: LeaseTime) -> bool:
@@ -69,7 +71,10 @@ class JobWants(NamedTuple):
             growth = np.maximum(top_w / swing.high_w[at], 1)
             swing.low_w[at] *= growth
             swing.high_w[at] *= growth
-        return self._replace(seen=freeze(seen), most=freeze(most), shown=shown)
+        if (over_w := self.overstated_w) is not None:
+            over_w = over_w.copy()
+            over_w[at] = 0
+        return JobWants(self.at, self.units, freeze(seen), freeze(most), freeze(over_w), shown)
 
 
 def learn_wants(
@@ -88,7 +93,13 @@ def learn_wants(
     most_w = np.where(full_speed, UNREGISTERED.busy_w, profiles.declared_w[workload])
     swing = profiles.swing[workload]
     seen, most = (_swinging(x, swing, allocations) for x in (seen_w, np.maximum(seen_w, most_w)))
-    return JobWants(now if now - table.since > RELEARN_S else LONG_AGO, units, seen, most)
+    over_w = excess(seen_w - profiles.busy_w[workload]) * (units.parts.tally(measured) == 0)
+    overstated_w = None
+    if over_w.any():
+        usual = _swinging(seen_w - over_w, swing, allocations)
+        overstated_w = freeze((seen.low_w + seen.high_w - usual.low_w - usual.high_w) / 2)
+    at = now if now - table.since > RELEARN_S else LONG_AGO
+    return JobWants(at, units, seen, most, overstated_w)
 
 
 def declared_swing(profiles: Profiles, allocations: FrozenAllocations) -> _Swing:
@@ -165,7 +176,10 @@ class DrawModels:
         self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely, overshoot=0.0)
         """For estimates: each job wants what it has been seen to."""
         self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
-        """For servers that were stopped and not read since, which a baseline must not overstate."""
+        """For servers that have changed and not been read since, which no baseline may overstate."""
+        if (over_w := wants.overstated_w) is not None:
+            low_w, high_w = (np.maximum(x - over_w, inventory.idle_w + 1) for x in wants.seen)
+            self.least = replace(self.least, low_w=low_w, high_w=high_w)
         self.most = self.most.beside_unsliced(allocations.unsliced_share)
         for part in (*stop, self.most, self.likely, self.least):
             freeze(part)
