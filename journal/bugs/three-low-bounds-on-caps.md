@@ -14,3 +14,13 @@ which no order rests on: I first put it in the mean, and moved it when I saw tha
 **Left.** An edge is placed by the job's measured stop, which can be 15 ms out, so a reading near the top can still prove a stuck cap.
 
 **Tests.** The last three in `tests/control/servers/test_envelope_causes.py`, and the stored plans. The plans were not played under other seeds.
+
+## Other plans that were looked at, and left
+
+| plan | what was seen | why it is left |
+| --- | --- | --- |
+| 249064350, with new terms | One reading of the site meter was 3% over the truth, and took the likely overhead from 10.3 to 13.2 kW. Leaders then changed, and the meter lost a phase before any comparison brought it back | Why that reading was high was not traced. While the meter is at fault, no promise for the whole site is accepted |
+| 134276699, mixed | The leader stalled for 4 s as the request came, and the baseline ended with its last reading | It names its seconds truly. A gap under 5 s adds no range |
+| 381477008, mixed | A kept window reads `unknown`. On hardware that is worse than rated, the bound has slices' mean 6 kW and their ripple 7 kW over the truth, and one reading of a slice is too rough to narrow that | The verdict is not false. Why the ripple is so large was not traced |
+
+The last leader's final orders are still outside the bound. To count every server at its worst after each failover would make each new leader shed more, and was not tried.

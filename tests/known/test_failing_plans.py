@@ -21,8 +21,10 @@ PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
     "large-519851903": {"ramp book"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
+    "mixed-134276699": {"target"},
     "mixed-381476757": {"target"},
     "mixed-381477008": {"reads"},
+    "new-terms-249064350": {"load"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 

@@ -176,7 +176,7 @@ class DrawModels:
         self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely, overshoot=0.0)
         """For estimates: each job wants what it has been seen to."""
         self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
-        """For servers that have changed and not been read since, which no baseline may overstate."""
+        """For servers not read since they changed, which a baseline must not overstate."""
         if (over_w := wants.overstated_w) is not None:
             low_w, high_w = (np.maximum(x - over_w, inventory.idle_w + 1) for x in wants.seen)
             self.least = replace(self.least, low_w=low_w, high_w=high_w)
