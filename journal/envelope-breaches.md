@@ -135,3 +135,16 @@ A test that looks every 2 ms shows that the leader's bound holds at every step o
 **Load that had not gone (45000102, 51050185).** In both, jobs drew about 20% more than declared, every agent restarted during an event, and then the leader changed. So only the logged table of loads knew the jobs' draw.
 The new leader raised their caps to the declared draw, took such a cap to hold nothing back, and let the capped readings pull the table down. Worse hardware, which the second plan has, played no part.
 A cap now counts as loose only if it is over the table's own figure too, less 2% for noise. The error made a later drop give more than it owed.
+
+## A surer cover, measured again
+
+The known test of stuck caps turns on `RARE`, and not on `COMMON`. At 3 in 100,000 in place of 1 in 1,000, offers changed so, in kW:
+
+| simulated site | within 2 s | within 10 s |
+| --- | --- | --- |
+| 8 servers that can only be capped | 0.9 to 0.7 | 8.4, unchanged |
+| 20 of those | 3.1 to 2.6 | 25.2 to 23.8 |
+| 60 of those | 11.3 to 10.7 | 80.3 to 77.5 |
+| 20 that can be frozen | 93.6, unchanged | 93.6, unchanged |
+
+That price is worth paying. It is not applied yet, because the cover is in every bound, so the change can alter the course of any stored plan, and those were not replayed.

@@ -14,3 +14,5 @@ A new reserve is offered only the held load until every firing under way is over
 Room for that has no bound. So in the second case the fix is only a true state: `recovery_s` counts from the later firing's release.
 
 **Tests.** `tests/control/events/test_carried_depths.py`, and `test_it_recovers_for_as_long_as_another_firing_keeps_its_depth` in `test_rearming.py`.
+
+**A first version** looked at every span once for each length of hold. With 200 reserves of 180 periods that added 0.2 s to each change of the claims. It now looks at each period once.

@@ -3,8 +3,7 @@
 There can be 200 reserves, each with a period on every day of a year, so all of this is by arrays.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -61,23 +60,27 @@ def joined(spans: Floats) -> Floats:
 class Carriers:
     """A firing counts from whatever held the site down as it began, and keeps that depth."""
 
-    def __init__(self, periods: Iterable[tuple[float, Floats]]) -> None:
-        """By reserve: the time from a trigger until its load is back, and its periods."""
-        alike = defaultdict[float, list[Floats]](list)
-        for lasts_s, spans in periods:
-            alike[lasts_s].append(spans)
-        stacked = ((lasts_s, np.concatenate(each)) for lasts_s, each in alike.items())
-        self._periods = [(lasts_s, joined(x[x[:, 0].argsort()])) for lasts_s, x in stacked]
+    def __init__(self, periods: Spans, lasts_s: Floats) -> None:
+        """`lasts_s` is by reserve: the time from a trigger until its load is back."""
+        self._periods, self._lasts_s = periods, lasts_s
+        order = periods.edges[:, 1].argsort()
+        self._ends = periods.edges[order, 1]
+        self._back_at = np.append(self._ends + lasts_s[periods.owner[order]], LONG_AGO)
+        """By period, in the order of their ends: after a firing at its last moment."""
 
     def prolong(self, spans: Floats) -> Floats:
         """Each span of being held down, until any firing that began in it is over too."""
         since, until = spans.T
-        kept_until = until
-        for lasts_s, periods in self._periods:
-            last = periods[:, 0].searchsorted(until) - 1
-            fired_by = np.where(last < 0, LONG_AGO, np.minimum(periods[last, 1], until))
-            carried_until = np.where(fired_by > since, fired_by + lasts_s, LONG_AGO)
-            kept_until = np.maximum(kept_until, carried_until)
+        if self._periods.owners < 2:  # A lone reserve leaves its depth to no other.
+            return spans
+        ended = self._ends.searchsorted(spans, side="right")
+        back_at = np.maximum.reduceat(self._back_at, ended.ravel())[::2]
+        kept_until = np.where(ended[:, 0] < ended[:, 1], np.maximum(back_at, until), until)
+        order = np.flatnonzero(since < until)
+        order = order[until[order].argsort()]
+        standing = self._periods.at(until[order])
+        rows = order[standing.place]
+        np.maximum.at(kept_until, rows, until[rows] + self._lasts_s[standing.owner])
         return np.column_stack((since, kept_until))
 
 
