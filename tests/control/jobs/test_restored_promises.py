@@ -354,3 +354,25 @@ def test_a_found_checkpoint_is_an_instances_own_only_if_it_did_not_begin_with_it
     site.restore()
     job = site.leader.core.ledger.job_named["job"]
     assert (job.state, job.checkpoint.token == job.token) == ("running", saved_since)
+
+
+@pytest.mark.parametrize("down_s", [0.01, 5])
+def test_a_firing_is_held_on_though_both_relays_restart_during_the_restore(down_s):
+    live = BackedUp(8)
+    period = {"start": live.world.calendar(), "end": live.world.calendar(3600)}
+    terms = ReserveRequest(id="r", mw=0.02, deadline_s=1, hold_s=60, **period)
+    assert live.ask(api.BookReserve(terms)).result == "accepted"
+    live.wait(3)
+    live.back_up()
+    before_mw = live.power_mw()
+    live.ask(api.CallReserve("r", "tuesday"))
+    live.wait(5)
+    live.restore(0.2)
+    for relay in live.cluster.relays:
+        relay.kill()
+    live.wait(down_s)
+    for relay in live.cluster.relays:
+        relay.revive()
+    live.wait(30)
+    assert live.power_mw() <= before_mw - terms.mw
+    assert len(live.ask(api.GetReserve("r")).firings) == 1
