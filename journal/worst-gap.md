@@ -59,6 +59,7 @@ A packed site with no value has the old rule, and `"any"` is packed so. Only the
 
 ## What is left
 
+- `gentle`, scaled down and simulated under the default, accepted both events at three sizes and passed at 720 servers. At 300 the `footprint` check failed 4.6 s after every controller was killed, and at 240 a baseline was 2.8% too high. Neither was traced. With `"any"` it passed at 300.
 - A site that states `slice_gap_mw` has the beat after a window too, since its target needs the slices until the window's last moment. To keep the claim whole after the window would not help: on `rated` the gap is twice the limit, and slower releases would only prolong it.
 - Jobs that end by themselves can be more than 5% of the servers. With 12, 25 and 45 of 106 jobs cancelled before a deep booking, rises stayed under 85% of the limit, but nothing bounds that. `tests/known/test_many_sliced_jobs_end.py` passes the limit with 15 of 100.
 
