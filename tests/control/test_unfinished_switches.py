@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+from msgspec.structs import replace
+
 from tests.control.live import LiveSite
 from tests.control.test_switching import switch, without_controllers
 from wattlease.cli.control import _is_done, _is_let_go
@@ -47,3 +49,22 @@ def test_control_off_waits_only_for_the_silent_servers_of_its_own_place():
     client = SimpleNamespace(nodes=lambda **given: live.ask(api.ListNodes(**given)))
     assert _is_done(client, other.hall, other.rack, live.status())
     assert not _is_done(client, silent.hall, silent.rack, live.status())
+
+
+def test_control_off_waits_for_a_device_to_take_its_limits_back_and_then_names_it():
+    live = LiveSite(4, changeable=True)
+    server, owed = live.cluster.servers[1], []
+    agent = server.agent._core
+    agent._ports = replace(
+        agent._ports, give_back=lambda: owed.append(True), giving_back=lambda: bool(owed)
+    )
+    live.take_offer("e", 10, hold_s=600)
+    live.wait(12)
+    assert switch(live, on=False, breaking=("e",)).applied
+    for _ in range(300):
+        live.wait(0.1)
+        assert not _is_let_go(live.status())
+    assert server.name in control_line(live.status()) and not live.status().control.ramping
+    owed.clear()
+    live.wait(3)
+    assert _is_let_go(live.status())

@@ -167,3 +167,20 @@ def test_the_owners_limits_come_back_each_time_that_one_agent_lets_go(control, t
         agents.set_cap(1800)
         restore_limits(agents, found, GPU, print)
         assert control.limits() == before
+
+
+@pytest.mark.parametrize("our_w", [GPU.min_cap_w, 3000])
+def test_a_device_that_ignores_the_release_fails_it_and_keeps_the_owners_limits(
+    control, tmp_path, monkeypatch, our_w
+):
+    control.set_cap(3600)
+    before, found = control.limits(), FoundLimits(tmp_path)
+    found.mark_untouched()
+    RecordingControl(control, found).set_cap(our_w)
+    with monkeypatch.context() as deaf:
+        for method in "set_cap", "restore":
+            deaf.setattr(control, method, lambda _: None)
+        with pytest.raises(DeviceError, match="still shows"):
+            restore_limits(control, found, GPU, print)
+    restore_limits(control, found, GPU, print)
+    assert control.limits() == before

@@ -62,17 +62,18 @@ def off(
 
 
 def _is_done(client: "Client", hall: str | None, rack: str | None, status: "Status") -> bool:
-    """Silent servers elsewhere are no part of this change."""
-    if (hall or rack) and status.control and status.control.silent and not status.control.ramping:
-        return not _any_silent(client, hall, rack)
+    """Silent or stuck servers elsewhere are no part of this change."""
+    if (hall or rack) and (control := status.control) and not control.ramping:
+        silent = control.silent and _any_is("silent", client, hall, rack)
+        return not (silent or (control.stuck and _any_is("stuck", client, hall, rack)))
     return _is_let_go(status)
 
 
-def _any_silent(client: "Client", hall: str | None, rack: str | None) -> bool:
+def _any_is(state: str, client: "Client", hall: str | None, rack: str | None) -> bool:
     from wattlease.model.names import composed
 
     offset = 0
-    while nodes := client.nodes(hall=hall, state="silent", offset=offset).items:
+    while nodes := client.nodes(hall=hall, state=state, offset=offset).items:
         here = (x for x in nodes if rack is None or composed(x.rack) == composed(rack))
         if any(node.service != "dead" for node in here):
             return True
@@ -81,7 +82,8 @@ def _any_silent(client: "Client", hall: str | None, rack: str | None) -> bool:
 
 
 def _is_let_go(status: "Status") -> bool:
-    return not (status.control and (status.control.ramping or status.control.silent))
+    control = status.control
+    return not (control and (control.ramping or control.silent or control.stuck))
 
 
 def _patience_s(status: "Status") -> float:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from wattlease.devices.control import Control
+from wattlease.devices.control import Control, Limits
 from wattlease.devices.found_limits import FoundLimits, RecordingControl
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import ServerType
@@ -56,20 +56,33 @@ def restore_limits(
     if found.untouched:
         say("Its limits are as they were found.")
         return
-    limits, peak_w = found.read(), kind.peak_w
-    if limits is not None and limits.keys() != control.limits().keys():
-        limits = None
-    if limits is not None:
-        control.restore(limits)
+    limits = found.read()
+    is_back = limits is not None and _put_back(control, limits)
     # A limit outlasts a reinstall, so what was found at the safe cap or under was our own.
-    if limits is not None and control.cap_w() > OWN_CAP_SLACK * kind.leaseless_cap_w:
+    if is_back and control.cap_w() > OWN_CAP_SLACK * kind.leaseless_cap_w:
         say(f"Its limits are back at {limits}.")
     else:
         try:
-            control.set_cap(peak_w)
+            _lift(control, kind.peak_w)
         except DeviceError as error:
             raise DeviceError(f"could not lift the cap: {error}") from error
-        say(f"No earlier limits are known for this hardware, so its cap is now {peak_w:.0f} W.")
+        say(f"No earlier limits could be put back, so its cap is now {kind.peak_w:.0f} W.")
     found.forget()
     if isinstance(control, RecordingControl):
         control.record_again()
+
+
+def _put_back(control: Control, limits: Limits) -> bool:
+    """False if they are another device's, or if this one takes them and changes nothing."""
+    ours = control.limits()
+    if limits.keys() != ours.keys():
+        return False
+    control.restore(limits)
+    return ours == limits or control.limits() != ours
+
+
+def _lift(control: Control, peak_w: float) -> None:
+    control.set_cap(peak_w)
+    _, highest_w = control.range_w() or (0.0, peak_w)
+    if OWN_CAP_SLACK * (cap_w := control.cap_w()) < min(peak_w, highest_w):
+        raise DeviceError(f"the device took {peak_w:.0f} W, and still shows {cap_w:.0f} W")

@@ -14,7 +14,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import InventoryChanged
 from wattlease.ledger.state import Ledger
-from wattlease.model import packing
+from wattlease.model import leases, packing
 from wattlease.model.rollout import Rack, racks_in, rollout_of
 from wattlease.model.site import Site
 from wattlease.model.switching import MOST_NAMED, ControlView
@@ -65,6 +65,10 @@ class Takeover:
             self.server_table.readings["cap_w"] < inventory.peak_w - 1
         ) | snapshot.allocations.asleep
         held = (held & ~snapshot.allocations.dead) | (snapshot.current & ~snapshot.running)
+        flags = self.server_table.readings["flags"]  # Of the same report as the cap.
+        owed = ~told & snapshot.responsive & (flags & leases.OVER_CAP != 0)
+        stuck = owed & (flags & leases.STUCK != 0)
+        held |= owed & ~stuck
         unanswered = np.flatnonzero(self._unanswered(snapshot))[:MOST_NAMED].tolist()
         silent = np.flatnonzero(~told & snapshot.silent & ~snapshot.allocations.dead)
         ramping = int((held & ~told & (snapshot.responsive | snapshot.allocations.asleep)).sum())
@@ -78,6 +82,7 @@ class Takeover:
             unanswered=[inventory.names[server] for server in unanswered],
             ramping=ramping,
             silent=[inventory.names[server] for server in silent[:MOST_NAMED].tolist()],
+            stuck=[inventory.names[server] for server in np.flatnonzero(stuck)[:MOST_NAMED]],
         )
 
     def _unanswered(self, snapshot: SiteSnapshot) -> Mask:
