@@ -81,10 +81,12 @@ def event(
     startafter=None,
     ramp=None,
     targets=(),
+    modified=None,
 ):
     descriptor = ei.eventDescriptor(
         ei.eventID(id),
         ei.modificationNumber(str(modification)),
+        *([ei.modificationDateTime(_time(modified))] if modified else []),
         *([] if priority is None else [ei.priority(str(priority))]),
         ei.eiMarketContext(emix.marketContext(market)),
         ei.createdDateTime(_time(issued)),

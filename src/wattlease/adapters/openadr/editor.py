@@ -127,6 +127,12 @@ class Editor:
         if refused:
             raise refused
 
+    async def note_delay(self, delay: timedelta) -> None:
+        """An empty amendment logs it, for an adapter that finds the event unlisted at its start."""
+        if delay and self.live and not parts.delay([last := max(self.live, key=lambda it: it.end)]):
+            with suppress(EditRefusedError), _invalid_as_refused():
+                await self._amend(AmendEvent(last.id, last.revision + 1), delay)
+
     async def end_by(self, end: datetime) -> None:
         for part in self.live:
             await self._end(part, end)
@@ -262,8 +268,8 @@ class Editor:
         if why:
             raise EditRefusedError(why)
 
-    async def _amend(self, amendment: AmendEvent) -> Amendment:
-        named = replace(amendment, may_end=True, attempt=parts.attempt(self._modification))
+    async def _amend(self, amendment: AmendEvent, delay: timedelta | None = None) -> Amendment:
+        named = replace(amendment, may_end=True, attempt=parts.attempt(self._modification, delay))
         answer = await self._client.amend_event(named)
         self.parts[amendment.id] = answer.event
         self._doings.signed |= answer.accepted

@@ -14,15 +14,19 @@ Parts = Mapping[str, EventView]
 """One event's parts, by their ids."""
 
 
+def whole(logged: Iterable[EventView]) -> set[int]:
+    """The modifications whose last part went in."""
+    labels = [parts.label(part) for part in logged if part.result == "accepted"]
+    return {label.modification for label in labels if label.last}
+
+
 def before(modification: int, log: Parts, now: datetime) -> list[EventView]:
     """The live parts as they were until this modification was first taken up.
 
     Parts go in in order, so those of the one before count only if its last is there.
     An older one's may have been taken over since.
     """
-    labels = [parts.label(part) for part in log.values() if part.result == "accepted"]
-    whole = {label.modification for label in labels if label.last}
-    left_out = {modification} | ({modification - 1} - whole)
+    left_out = {modification} | ({modification - 1} - whole(log.values()))
     live = parts.live(log.values(), now)
     return [
         _undone(it, modification) for it in live if parts.label(it).modification not in left_out

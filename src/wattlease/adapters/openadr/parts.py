@@ -3,12 +3,14 @@
 The log is the adapter's only lasting memory. In `openadr/EVENT/MODIFICATION/3of5`, the
 modification is the one that made the part, and 5 is the last interval that got one then.
 An amendment names its modification in its attempt: `openadr/MODIFICATION/RANDOM`.
+One attempt of a delayed event ends in `+SECONDS`.
 """
 
+import math
 import re
 import secrets
 from collections.abc import Container, Iterable
-from datetime import datetime
+from datetime import datetime, timedelta
 from hashlib import sha256
 from itertools import chain, count
 from operator import attrgetter
@@ -53,8 +55,20 @@ def label(part: EventView) -> PartLabel:
     return PartLabel(found[1], int(found[2]), found[3] == found[4])
 
 
-def attempt(modification: int) -> str:
-    return f"{PREFIX}{modification}/{secrets.token_urlsafe(16)}"
+def attempt(modification: int, delay: timedelta | None = None) -> str:
+    noted = f"+{math.ceil(delay.total_seconds())}" if delay else ""
+    return f"{PREFIX}{modification}/{secrets.token_urlsafe(16)}{noted}"
+
+
+def delay(logged: Iterable[EventView]) -> timedelta:
+    """The event's random delay, if an amendment of these parts has noted one."""
+    noted = (
+        terms.attempt.partition("+")[2]
+        for part in logged
+        for terms in part.terms
+        if made_for(terms) is not None
+    )
+    return timedelta(seconds=max(map(int, filter(str.isdecimal, noted)), default=0))
 
 
 def made_for(terms: TermsView) -> int | None:

@@ -179,6 +179,7 @@ class Promise:
                     for window in wanted
                 ]
                 await editor.tighten(asked, parts.stem(dispatch.id))
+                await editor.note_delay(terms.delay)
             except EditRefusedError as error:
                 self._undo_refused = None
                 return await self._fall_back(self._opt_out(dispatch, str(error)), terms.end)
@@ -189,10 +190,10 @@ class Promise:
         return COMMITTED
 
     def _was_promised(self, window: Window, dispatch: Dispatch) -> bool:
-        """Whether a part holds it, or did so until this modification left the server's list."""
+        """Whether a part holds it, or did so until it was replaced or left the server's list."""
         logged, now = self._editor.parts.values(), self._editor.calendar()
         dropped = {parts.label(part).modification for part in logged if part.state == "cancelled"}
-        if dispatch.modification in dropped:
+        if dispatch.modification in dropped | history.whole(logged):
             return True
         lasting = (part for part in self.live if part.end > window.step.begin)
         return any(Pair(part, window).holds_already(now) for part in lasting)
@@ -230,6 +231,8 @@ class Promise:
             dispatch.status == "completed" or (terms.delay and terms.span.begin <= now)
         ):
             self._let_go(partial(self._editor.end_by, min(now + terms.delay, terms.end)))
+        elif isinstance(terms, Decision) and self.in_force and (delay := parts.delay(self.live)):
+            self._let_go(partial(self._editor.end_by, now + delay))
         else:
             self._let_go(self._withdraw)
 

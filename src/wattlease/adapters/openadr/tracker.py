@@ -66,14 +66,23 @@ class EventTracker:
         """An optIn has just been taken, which frees us of the terms before it."""
 
     def receive(
-        self, request_id: str, dispatches: Iterable[Dispatch], since: datetime, whole: bool = True
+        self,
+        request_id: str,
+        dispatches: Iterable[Dispatch],
+        since: datetime,
+        whole: bool = True,
+        first: bool = False,
     ) -> None:
-        """Take events that were not there as of `since`. A poll may bring less than all."""
+        """Take events that were not there as of `since`. A poll may bring less than all.
+
+        At the `first` poll, `since` is only a guess.
+        """
         listed = {dispatch.id: dispatch for dispatch in dispatches}
         self._outdated = []
         for dispatch in listed.values():
             known = dispatch.id in self._cases
-            self._take(request_id, dispatch, since)
+            restated = isinstance(dispatch.terms, DispatchTerms) and dispatch.terms.restated
+            self._take(request_id, dispatch, None if first and restated else since)
             self._cases[dispatch.id].on_list |= whole
             self._cases[dispatch.id].repeated |= whole and known
         if whole:
@@ -88,7 +97,7 @@ class EventTracker:
             if case.repeated or case.idle:
                 self._unlist(case, sure=False)
 
-    def _take(self, request_id: str, dispatch: Dispatch, since: datetime) -> None:
+    def _take(self, request_id: str, dispatch: Dispatch, since: datetime | None) -> None:
         case = self._cases.get(dispatch.id)
         if case is None or case.adopted or (case.idle and not case.listed):
             promise = Promise(self._client)
@@ -253,9 +262,9 @@ def _gives_way(senior: _Case, junior: _Case) -> bool:
     return senior.promise.lets_go and its.supersede(theirs)
 
 
-def _dated(dispatch: Dispatch, since: datetime) -> Dispatch:
+def _dated(dispatch: Dispatch, since: datetime | None) -> Dispatch:
     """A change is no older than the last poll: openleadr's server leaves its date as it was."""
-    if dispatch.modification == 0 or not isinstance(dispatch.terms, DispatchTerms):
+    if since is None or dispatch.modification == 0 or not isinstance(dispatch.terms, DispatchTerms):
         return dispatch
     issued = max(dispatch.terms.issued, since)
     return replace(dispatch, terms=replace(dispatch.terms, issued=issued))
