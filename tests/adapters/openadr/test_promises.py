@@ -486,3 +486,17 @@ def test_after_any_history_an_opt_in_means_that_the_log_holds_what_was_asked(see
             ven.restart()
             assert (ven.hears(change), len(ven.book.changes)) == (IN, changes)
     assert opt_ins
+
+
+def test_a_replaced_event_resumes_though_its_last_modification_was_refused():
+    ven, high = Ven(), {"id": "high", "begin_s": 50, "issued_s": 50, "each_s": 300, "priority": 1}
+    low, refused = (version(n, mw, id="low", priority=2) for n, mw in enumerate((4, 30)))
+    ven.hears(low)
+    ven.hears(low, version(0, 6, **high), at_s=50)
+    assert ven.hears(refused, version(0, 6, **high), at_s=80) == {"low": False, "high": True}
+    for at_s in 100, 101:
+        ven.hears(refused, version(1, 6, status="cancelled", **high), at_s=at_s)
+    assert sorted(x for id, x in ven.owes.items() if "low" in id) == [
+        (102, 350, 34),
+        (350, 600, 34),
+    ]

@@ -10,6 +10,7 @@ from wattlease.adapters.openadr.dispatch import Decision, Dispatch, DispatchTerm
 from wattlease.adapters.openadr.editor import Doings, Editor, EditRefusedError, refusal
 from wattlease.adapters.openadr.elements import Code
 from wattlease.adapters.openadr.matching import Pair
+from wattlease.adapters.openadr.signals import SignalSpan
 from wattlease.adapters.openadr.windows import Window, windows
 from wattlease.client.asynchronous import AsyncClient
 from wattlease.model.views import EventView
@@ -136,7 +137,9 @@ class Promise:
             self._let_go(self._withdraw)
             return self._opt_out(dispatch, f"{self._veto} was cancelled by our operator")
         if self._opted_out and self._opted_out[0] == dispatch.modification:
-            return await self._fall_back(self._opted_out[1], terms.end, changed=self._editing)
+            freed = self._freed(earlier, terms.end)
+            changed = self._editing or bool(freed)
+            return await self._fall_back(self._opted_out[1], terms.end, changed, freed)
         if eased := history.eased_since(unchanged, log):
             return self._opt_out(dispatch, f"{eased} was amended by our operator")
         if isinstance(terms, DispatchTerms):
@@ -198,7 +201,31 @@ class Promise:
         lasting = (part for part in self.live if part.end > window.step.begin)
         return any(Pair(part, window).holds_already(now) for part in lasting)
 
-    async def _fall_back(self, decision: Decision, end: datetime, changed: bool = True) -> Decision:
+    def _freed(self, earlier: Sequence["Promise"], end: datetime) -> dict[str, Window]:
+        """What the old promise owes again, now that an event which replaced it lets go."""
+        old, now = self._accepted, self._editor.calendar()
+        if not (old and isinstance(terms := old.terms, DispatchTerms)):
+            return {}
+        if not any(other.lets_go for other in earlier):
+            return {}
+        taken = [it.terms.span for it in earlier if it.terms and it.terms.supersede(terms)]
+        taken += [*(SignalSpan(it.due, it.end) for it in self.live), SignalSpan(end, terms.end)]
+        freed: dict[str, Window] = {}
+        for window in windows(terms, [it for it in taken if it.begin < it.end], now):
+            label = f"{old.modification}/{window.step.number}of{terms.steps[-1].number}"
+            id = parts.unused_id(
+                parts.stem(old.id) + label, self._editor.parts.keys() | freed.keys()
+            )
+            freed[id] = replace(window, owed=True)
+        return freed
+
+    async def _fall_back(
+        self,
+        decision: Decision,
+        end: datetime,
+        changed: bool = True,
+        freed: dict[str, Window] | None = None,
+    ) -> Decision:
         """The old promise stands, but does not outlast the event."""
         if not changed:
             return decision
@@ -208,7 +235,7 @@ class Promise:
         if self._undo_refused is None or self._undo_refused[0] <= now:
             was = {part.id: history.window_of(part, end) for part in standing if part.due < end}
             try:
-                await editor.restore(was)
+                await editor.restore(was | (freed or {}))
                 self._undo_refused = None
             except EditRefusedError as error:
                 why = f"The earlier promise could not be put back: {error}"
