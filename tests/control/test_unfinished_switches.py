@@ -68,3 +68,22 @@ def test_control_off_waits_for_a_device_to_take_its_limits_back_and_then_names_i
     owed.clear()
     live.wait(3)
     assert _is_let_go(live.status())
+
+
+def test_maintenance_waits_for_frozen_jobs_whose_agents_have_restarted():
+    live = LiveSite(6, changeable=True, layout={"ramp_mw_per_s": 0.007})
+    full_mw = live.power_mw()
+    live.take_offer("e", 10, hold_s=600)
+    live.wait(12)
+    for server in live.cluster.servers:
+        server.agent.kill()
+        server.agent.revive()
+    live.wait(4)
+    live.ask(api.CancelEvent("e"))
+    live.ask(api.StartMaintenance(live.world.calendar(600)))
+    for _ in range(600):
+        if "can be stopped" in (said := maintenance_line(live.status())):
+            break
+        live.wait(0.1)
+    without_controllers(live, 10)
+    assert "can be stopped" in said and live.power_mw() > 0.98 * full_mw

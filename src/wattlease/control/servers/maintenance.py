@@ -34,12 +34,16 @@ def aftermath_s(inventory: Inventory) -> float:
     return inventory.site.timing.lease_s + inventory.site.self_cap_s(inventory.ratings)
 
 
-def _held_back(snapshot: SiteSnapshot, allocations: Allocations) -> int:
-    """How many servers' jobs have run freely, and need a leader to do so again."""
+def _held_back(snapshot: SiteSnapshot, allocations: Allocations, later: Mask) -> int:
+    """How many servers' jobs need a leader to run freely.
+
+    Those that were placed `later` than the maintenance began count only once they have done so,
+    or a stream of starts would keep the operator waiting.
+    """
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
     held = (cap_w < snapshot.most_cap_w - 1) | ~(snapshot.run & snapshot.running)
     held = (held | (snapshot.phase < Phase.RUNNING)) & snapshot.responsive & snapshot.has_job
-    at_work = snapshot.measured & (snapshot.phase == Phase.RUNNING)
+    at_work = (snapshot.measured | ~later) & (snapshot.phase == Phase.RUNNING)
     starting = np.flatnonzero(held & ~at_work & (snapshot.phase <= Phase.RUNNING)).tolist()
     restored = sum(bool(job and job.checkpoint) for job in map(allocations.job_on, starting))
     return int((held & at_work).sum()) + restored + allocations.parked_servers()
@@ -56,6 +60,8 @@ class Maintainer:
     def __post_init__(self) -> None:
         self._record: MaintenanceRecord | None = None
         self._serial = 0
+        self._tokens = self.allocations.token.copy()
+        """By server: its instance when the maintenance or this term began."""
         self._told_in = np.zeros(len(self.server_table.readings), np.uint64)
         """By server: the session of the agent that has confirmed the present record."""
         self._asked_at = np.full(len(self.server_table.readings), LONG_AGO)
@@ -72,6 +78,8 @@ class Maintainer:
                 self._record, self._serial = None, self._serial + 1
             self._tell(self.server_table.spared(), 0.0, snapshot)
             return
+        if self._record is None:
+            self._tokens = self.allocations.token.copy()
         if record != self._record:
             self._record, self._serial = record, self._serial + 1
             self._told_in[:], self._asked_at[:] = 0, LONG_AGO
@@ -112,7 +120,8 @@ class Maintainer:
         untold = np.flatnonzero(self._untold(record, snapshot)).tolist()
         names = [snapshot.inventory.names[server] for server in untold[:MOST_NAMED]]
         ending = record.ended or record.until - self.clock.calendar(now) < timedelta()
-        ramping = _held_back(snapshot, self.allocations)
+        later = (self._tokens != self.allocations.token) & (self._record is not None)
+        ramping = _held_back(snapshot, self.allocations, later)
         return MaintenanceView(record.until, record.by, ending, len(untold), names, ramping)
 
     def _untold(self, record: MaintenanceRecord, snapshot: SiteSnapshot) -> Mask:
