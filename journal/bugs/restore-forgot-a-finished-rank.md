@@ -6,7 +6,7 @@
 
 **Cause.** A rank that is started as finished keeps its old files, and never says so again.
 
-**Fix.** It says so in the roll call, and the adopted job keeps that.
+**Fix.** It says so in the roll call, and the adopted job keeps that. The first form replaced the log's list, and a tester showed that this lost a finished rank whose server was gone. The two are now joined.
 
 **Cost.** None. If the job is not running at the restore, no server can say so, and the rank still runs again.
 

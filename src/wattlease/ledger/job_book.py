@@ -155,7 +155,7 @@ class JobBook:
         state.last_token = max(state.last_token, found.token)
         self._occupy(job, found.token, found.servers, (), found.phase_s, record)
         job.note, job.slice_terms = "", found.slice_terms
-        job.done_ranks = found.done_ranks
+        job.done_ranks = tuple(sorted({*job.done_ranks, *found.done_ranks}))
         if found.is_never_told:
             job.rehearsal = "failed"
         if found.began_with:

@@ -132,6 +132,26 @@ def test_a_restore_learns_from_a_rank_that_it_was_started_as_finished():
     assert (job(live).token, live.leader.ledger.job_named["j"].done_ranks) == (token, (1,))
 
 
+def test_a_restore_keeps_a_finished_rank_of_the_backup_whose_server_is_lost():
+    live, rule = BackedUp(4, jobs=()), replace(RULE, independent=True)
+    live.ask(api.SubmitJob("j", JobSpec("work", servers=2, checkpoint="exit", on_exit=rule)))
+    live.wait(5)
+    first = job(live)
+    lost, finished = (live.cluster.site.index_of[name] for name in first.servers)
+    live.leader.jobs.hear(finished, WantsSave(first.token), live.snapshot().now)
+    live.wait(1)
+    live.back_up()
+    failures = live.leader.jobs.instances.failures
+    failures.exited(live.leader.ledger.job_named["j"], [lost], live.snapshot().now)
+    live.wait(20)
+    live.cluster.network.cut[name := job(live).servers[1]] += 1
+    live.restore()
+    live.ask(api.DeclareDead(name))
+    live.wait(8)
+    assert "job adopted" in [line.action for line in live.leader.ledger.state.audit]
+    assert live.leader.ledger.job_named["j"].done_ranks == (1,)
+
+
 def test_a_restore_learns_from_a_rank_that_its_job_failed_its_rehearsal():
     live = BackedUp(4, jobs=())
     live.ask(api.SubmitJob("j", JobSpec("work", checkpoint="exit", on_exit=RULE)))
