@@ -8,7 +8,7 @@
 
 **Fix.** The note is opened with `O_DSYNC`, and is written before the row is acknowledged.
 
-**Cost.** A second sync for each write: the median write went from 1.8 and 1.9 ms to 2.6 and 3.7 ms, in two runs on a busy shared disk. The lease budget has room for syncs half as slow as before.
+**Cost.** A second sync for each write: the median write went from 1.8 and 1.9 ms to 2.6 and 3.7 ms, in two runs on a busy shared disk. With each flush delayed by 0.45 s, a tester saw commits go from 0.47 to 0.93 s, and failovers from 1.2-1.8 to 2.1-2.9 s. The lease budget has room for syncs half as slow as before.
 A disk that damages both the note and the journal is still an old copy, which the restart rule allows on one controller.
 
 **Test.** `tests/persistence/test_logdisk.py::test_a_damaged_journal_is_seen_after_a_power_loss`. It models the power loss. No machine was switched off.
