@@ -6,6 +6,7 @@
 - **Fix.** When a senior lets go, `Promise._freed` works out what the last accepted terms owe again.
 - **Test.** `test_a_replaced_event_resumes_though_its_last_modification_was_refused`.
 - **Cost.** None.
+- **What failed.** The first fix passed its test and not the tester's script. Terms that cannot be read gave the event its turn before its senior's, so it never saw that one let go. It now takes its turn by its accepted terms.
 
 Two cases stay open. After a restart the accepted terms are unknown, since the server lists only the refused ones. And the log holds no room for a replaced event, so its load can be sold to another buyer meanwhile.
 That needs a kind of limit which admission counts and the plan ignores, as [openadr-answer-first](../openadr-answer-first.md) worked through. It was not built.

@@ -71,7 +71,10 @@ def test_control_off_waits_for_a_device_to_take_its_limits_back_and_then_names_i
 
 
 def test_maintenance_waits_for_frozen_jobs_whose_agents_have_restarted():
-    live = LiveSite(6, changeable=True, layout={"ramp_mw_per_s": 0.007})
+    live = LiveSite(6, changeable=True, jobs=(), layout={"ramp_mw_per_s": 0.007})
+    for number in range(6):
+        live.submit(f"job-{number}", pause="freeze")
+    live.settle(at_least_s=30)
     full_mw = live.power_mw()
     live.take_offer("e", 10, hold_s=600)
     live.wait(12)

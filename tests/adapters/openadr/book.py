@@ -86,6 +86,7 @@ class Book:
         baseline_w, at = (request.baseline_mw or LOAD_MW) * 1e6, self.calendar()
         target_w = request.target_w(baseline_w)
         record = EventRecord(request, request.start or at, baseline_w, self.caller, target_w)
+        record.asked_at = at
         if record.due <= at or not 0 < request.hold_s <= LONGEST_HOLD_S:
             return api.Problem("invalid", "the deadline has passed, or the hold is too long")
         if self._is_feasible(record, record.due):

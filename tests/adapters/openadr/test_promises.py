@@ -488,9 +488,10 @@ def test_after_any_history_an_opt_in_means_that_the_log_holds_what_was_asked(see
     assert opt_ins
 
 
-def test_a_replaced_event_resumes_though_its_last_modification_was_refused():
+@pytest.mark.parametrize("drop_mw", [30, -5], ids=["too deep", "unsupported"])
+def test_a_replaced_event_resumes_though_its_last_modification_was_refused(drop_mw):
     ven, high = Ven(), {"id": "high", "begin_s": 50, "issued_s": 50, "each_s": 300, "priority": 1}
-    low, refused = (version(n, mw, id="low", priority=2) for n, mw in enumerate((4, 30)))
+    low, refused = (version(n, mw, id="low", priority=2) for n, mw in enumerate((4, drop_mw)))
     ven.hears(low)
     ven.hears(low, version(0, 6, **high), at_s=50)
     assert ven.hears(refused, version(0, 6, **high), at_s=80) == {"low": False, "high": True}

@@ -26,16 +26,19 @@ def test_a_replaced_event_resumes_though_its_senior_gave_way_during_a_restart(li
     assert low[0][0] <= 110 and low[-1][1] == 600
 
 
-@pytest.mark.parametrize(("modified_s", "opt_in"), [(20, False), (0, True)])
-def test_a_change_that_states_its_date_is_not_taken_for_new_at_the_first_poll(modified_s, opt_in):
+@pytest.mark.parametrize(
+    ("created_s", "modified_s", "opt_in"), [(0, 20, False), (20, 20, False), (0, 0, True)]
+)
+def test_a_change_whose_date_has_moved_is_not_taken_for_new_at_the_first_poll(
+    created_s, modified_s, opt_in
+):
     """A server that leaves the date as it was may have made the change just now."""
     ven = Ven()
     ven.hears(version(0, 6, begin_s=3600))
     ven.restart()
     ven.at_s = 70
-    change = version(1, 6, begin_s=40, modified=NOON + seconds(modified_s))
-    ven.tracker.receive("r", [change], ven.book.calendar(), first=True)
-    assert ven.works() == {"e": opt_in}
+    change = version(1, 6, begin_s=40, issued_s=created_s, modified=NOON + seconds(modified_s))
+    assert ven.hears(change) == {"e": opt_in}
 
 
 def test_a_delayed_event_keeps_its_tail_though_the_grid_has_unlisted_it():

@@ -121,8 +121,7 @@ class OpenAdrAdapter:
 
     def _receive(self, session: VtnSession, message: Element, since: datetime, whole: bool) -> None:
         reader = EventReader(self._site, self._settings, session.registration.ven_id)
-        request_id, first = text_at(message, "requestID"), self._polled_at is None
-        self._tracker.receive(request_id, reader.read(message), since, whole, first)
+        self._tracker.receive(text_at(message, "requestID"), reader.read(message), since, whole)
 
     async def _hang_up(self) -> None:
         session, self._session = self._session, None

@@ -45,8 +45,8 @@ class DispatchTerms:
     rank: float = math.inf
     """The priority: 1 is the highest, and none is the lowest."""
     market: str = ""
-    restated: bool = False
-    """Its server is seen to date a modification apart from the event's creation."""
+    stated: datetime | None = None
+    """The server's own date, where `issued` has been put later than that."""
 
     @property
     def end(self) -> datetime:
@@ -123,11 +123,9 @@ class EventReader:
         relative = text_at(signal, "signalType") != "setpoint"
         baseline = self._baseline(event, hall, delay) if relative else []
         ramp = duration(text_at(period, "x-eiRampUp/duration"), span.begin)
-        modified = text_at(descriptor, "modificationDateTime")
-        created = text_at(descriptor, "createdDateTime") or modified
-        issued = instant(modified or created)
+        issued = text_at(descriptor, "modificationDateTime")
         return DispatchTerms(
-            issued=issued,
+            issued=instant(issued or text_at(descriptor, "createdDateTime")),
             ramp=ramp or timedelta(seconds=self._settings.ramp_up_s),
             span=SignalSpan(span.begin + delay, max(one.end for one in intervals)),
             steps=tuple(signals.read_steps(signal, intervals, baseline, self._settings)),
@@ -135,7 +133,6 @@ class EventReader:
             delay=delay,
             rank=int(text_at(descriptor, "priority") or 0) or math.inf,
             market=market,
-            restated=abs(issued - instant(created)) > timedelta(seconds=1),
         )
 
     def _market(self, descriptor: Element) -> str:

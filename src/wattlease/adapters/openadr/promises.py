@@ -62,6 +62,12 @@ class Promise:
         return self._editor.live
 
     @property
+    def accepted_terms(self) -> DispatchTerms | None:
+        """Those of the last modification that had optIn in this run."""
+        terms = self._accepted and self._accepted.terms
+        return terms if isinstance(terms, DispatchTerms) else None
+
+    @property
     def in_force(self) -> bool:
         return any(part.due <= self._editor.calendar() for part in self.live)
 
@@ -204,9 +210,7 @@ class Promise:
     def _freed(self, earlier: Sequence["Promise"], end: datetime) -> dict[str, Window]:
         """What the old promise owes again, now that an event which replaced it lets go."""
         old, now = self._accepted, self._editor.calendar()
-        if not (old and isinstance(terms := old.terms, DispatchTerms)):
-            return {}
-        if not any(other.lets_go for other in earlier):
+        if not (old and (terms := self.accepted_terms) and any(it.lets_go for it in earlier)):
             return {}
         taken = [it.terms.span for it in earlier if it.terms and it.terms.supersede(terms)]
         taken += [*(SignalSpan(it.due, it.end) for it in self.live), SignalSpan(end, terms.end)]

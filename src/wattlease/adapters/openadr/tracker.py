@@ -13,6 +13,7 @@ from wattlease.adapters.openadr.elements import NEVER
 from wattlease.adapters.openadr.exchange import NoReplyError
 from wattlease.adapters.openadr.promises import COMMITTED, OUTDATED, Promise
 from wattlease.client.asynchronous import ApiError, AsyncClient
+from wattlease.model.views import EventView
 from wattlease.system import clock
 from wattlease.system.logs import Log
 
@@ -44,6 +45,8 @@ class _Case:
     """The server gave it again when asked, so it keeps a list and does not only deliver."""
     adopted: bool = False
     """It is known only from the log."""
+    known: bool = False
+    """This run of the adapter saw an earlier modification."""
     notices: int = 0
     failures: int = 0
     """How often in a row the server has failed to take its answer."""
@@ -66,23 +69,14 @@ class EventTracker:
         """An optIn has just been taken, which frees us of the terms before it."""
 
     def receive(
-        self,
-        request_id: str,
-        dispatches: Iterable[Dispatch],
-        since: datetime,
-        whole: bool = True,
-        first: bool = False,
+        self, request_id: str, dispatches: Iterable[Dispatch], since: datetime, whole: bool = True
     ) -> None:
-        """Take events that were not there as of `since`. A poll may bring less than all.
-
-        At the `first` poll, `since` is only a guess.
-        """
+        """Take events that were not there as of `since`. A poll may bring less than all."""
         listed = {dispatch.id: dispatch for dispatch in dispatches}
         self._outdated = []
         for dispatch in listed.values():
             known = dispatch.id in self._cases
-            restated = isinstance(dispatch.terms, DispatchTerms) and dispatch.terms.restated
-            self._take(request_id, dispatch, None if first and restated else since)
+            self._take(request_id, dispatch, since)
             self._cases[dispatch.id].on_list |= whole
             self._cases[dispatch.id].repeated |= whole and known
         if whole:
@@ -97,7 +91,7 @@ class EventTracker:
             if case.repeated or case.idle:
                 self._unlist(case, sure=False)
 
-    def _take(self, request_id: str, dispatch: Dispatch, since: datetime | None) -> None:
+    def _take(self, request_id: str, dispatch: Dispatch, since: datetime) -> None:
         case = self._cases.get(dispatch.id)
         if case is None or case.adopted or (case.idle and not case.listed):
             promise = Promise(self._client)
@@ -107,7 +101,7 @@ class EventTracker:
         elif case.listed and _version(dispatch) <= _version(case.dispatch):
             case.request_id, case.asked_again, case.finished = request_id, True, False
         else:
-            fresh = _Case(_dated(dispatch, since), request_id, case.promise)
+            fresh = _Case(_dated(dispatch, since), request_id, case.promise, known=True)
             self._cases[dispatch.id] = replace(fresh, on_list=case.on_list, repeated=case.repeated)
 
     def _unlist(self, case: _Case, *, sure: bool) -> None:
@@ -162,6 +156,8 @@ class EventTracker:
         with self._or_next_round("cluster_not_answering"):
             for case in sorted((it for it in self._cases.values() if not it.finished), key=_turn):
                 logged = await parts.read_whole(self._client, parts.stem(case.dispatch.id))
+                if case.decision is None and not case.known:
+                    case.dispatch = _dated_by_log(case.dispatch, logged)
                 with self._or_next_round("trying_again", id=case.dispatch.id):
                     await case.promise.tighten(case.dispatch, logged, earlier, calendar)
                     ready.append(case)
@@ -241,6 +237,8 @@ def _urgency(case: _Case) -> tuple[int, bool, float]:
 def _turn(case: _Case) -> tuple[float, bool, datetime]:
     """An event comes before those that it may replace or make way for. Otherwise new first."""
     terms = case.dispatch.terms
+    if isinstance(terms, Decision) and case.promise.accepted_terms:
+        terms = case.promise.accepted_terms
     if case.dispatch.over or not isinstance(terms, DispatchTerms):
         return -math.inf, False, NEVER
     return terms.rank, terms.rank == math.inf and case.decision is not None, terms.span.begin
@@ -262,9 +260,20 @@ def _gives_way(senior: _Case, junior: _Case) -> bool:
     return senior.promise.lets_go and its.supersede(theirs)
 
 
-def _dated(dispatch: Dispatch, since: datetime | None) -> Dispatch:
+def _dated(dispatch: Dispatch, since: datetime) -> Dispatch:
     """A change is no older than the last poll: openleadr's server leaves its date as it was."""
-    if since is None or dispatch.modification == 0 or not isinstance(dispatch.terms, DispatchTerms):
+    if dispatch.modification == 0 or not isinstance(dispatch.terms, DispatchTerms):
         return dispatch
     issued = max(dispatch.terms.issued, since)
-    return replace(dispatch, terms=replace(dispatch.terms, issued=issued))
+    return replace(
+        dispatch, terms=replace(dispatch.terms, issued=issued, stated=dispatch.terms.issued)
+    )
+
+
+def _dated_by_log(dispatch: Dispatch, logged: list[EventView]) -> Dispatch:
+    """No poll bounds a change that came before a restart. Its date counts if it is seen to move."""
+    terms = dispatch.terms
+    asked = [at for part in logged if part.terms and (at := part.terms[0].changed_at)]
+    if isinstance(terms, DispatchTerms) and terms.stated and asked and min(asked) < terms.stated:
+        return replace(dispatch, terms=replace(terms, issued=terms.stated))
+    return dispatch
