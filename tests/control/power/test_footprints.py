@@ -222,6 +222,20 @@ def test_no_job_starts_on_a_time_limit_that_smoothing_could_stop():
     live.assert_kept(booked)
 
 
+@pytest.mark.parametrize(("ramp_mw_per_s", "starts"), [(0.015, False), (0.1, True)])
+def test_no_gang_starts_on_a_time_limit_that_the_caps_for_its_saves_could_stop(
+    ramp_mw_per_s, starts
+):
+    live = LiveSite(6, jobs=(), layout={"ramp_mw_per_s": ramp_mw_per_s})
+    booked = live.event("booked", 10, 10, 175, limit_mw=0.009)
+    saves = {"checkpoint": "api", "checkpoint_every_s": 5, "checkpoint_gb": 20}
+    live.submit("gang", servers=3, pause="never", time_limit_s=60, **saves)
+    live.wait(20)
+    started = live.state("gang") == "running"
+    live.assert_kept(booked)
+    assert started == starts
+
+
 def test_no_smoothing_is_applied_that_would_take_a_reserves_load():
     jobs = (JobGroup("work", 1, nodes=16, pausable=False, checkpoint_every_s=1e6),)
     layout = {"ramp_mw_per_s": 0.012}
