@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select
+from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select, sum_by
 from wattlease.control.plan.doubts import rippling
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
@@ -151,7 +151,7 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
         # is measured for its worst, so here it counts as rated, and as whole if it is unknown.
         idle_w = inventory.idle_w[at]
         lowest_w = idle_w + (was_w - idle_w) * draws.duty * rippling(draws)
-        quick_w = resumes * (select(capless, most_w, np.minimum(most_w, from_w)) - lowest_w)
+        quick_w = resumes * (_resumed_w(snapshot, at) - lowest_w)
         was_w = select(resumes, draws.with_quiet_tenants.stopped_w(from_w), was_w)
     return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
 
@@ -231,5 +231,25 @@ def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, parking: Mask) -
     row = units.row[at[resumes]]
     last = np.diff(row, append=-1) != 0
     resumes, row = resumes[last], row[last]
-    raises.quick_w[resumes] *= 1 + units.tally(snapshot.run)[row]
+    waiting = units.tally(snapshot.run)[row]
+    raises.quick_w[resumes] *= 1 + waiting
+    if waiting.any():
+        raises.quick_w[resumes] += _above_w(snapshot, at[resumes])
     return raises
+
+
+def _above_w(snapshot: SiteSnapshot, last: Ints) -> Floats:
+    """For each of these ranks: how much higher than it the running ranks of its job may go."""
+    units = snapshot.units
+    place = np.full(units.count + 1, -1)
+    place[units.row[last]] = np.arange(len(last))
+    ranks = np.flatnonzero(snapshot.run & (place[units.row] >= 0))
+    job = place[units.row[ranks]]
+    above_w = excess(_resumed_w(snapshot, ranks) - _resumed_w(snapshot, last)[job])
+    return sum_by(job, above_w, len(last))
+
+
+def _resumed_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
+    """The most that each can draw under the cap that it has."""
+    most_w = _most_wanted_w(snapshot, at)
+    return select(snapshot.draws.capless[at], most_w, np.minimum(most_w, snapshot.cap_w[at]))
