@@ -47,7 +47,11 @@ The figures for before are the testers'. Where the table has none, their script 
 
 ## Under other seeds
 
-The stored plans 61000215 and 61000246 lose every agent or relay during a glide. Each passed under the seeds 1 to 4 too. That is too few to call them mended.
+The stored plans 61000215 and 61000246 lose every agent or relay during a glide. At cedd79f2, under the seeds 1 to 30, 61000246 with its limit passed every time, and 61000215 failed twice.
+
+- **Seed 26, at 106%.** Every agent is cut off for 63 s, and the site waits at its safe caps while the glide's line sinks below them. They return 13 s before the deadline, and four jobs are paused within those 13 s. The target comes first, and no server pauses its job without an order. No mend was tried. It is `minute-ramps-61000215-seed-26` in `tests/known/plans`.
+- **Seed 18, at 110%.** This comes before any agent is cut off. An event is cancelled and sent again 40 times, and a job of a third of the limit is stopped in one of the gaps, 0.2 s before the next request. By the trace it is the first item under "What is left".
+
 Of 36 fresh seeds of `--minute-ramps`, none broke the minute's limit. Three failed a check of the envelope, as they did before.
 
 ## What is left

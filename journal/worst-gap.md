@@ -59,14 +59,16 @@ A packed site with no value has the old rule, and `"any"` is packed so. Only the
 
 ## What is left
 
-- `gentle`, scaled down and simulated under the default, accepted both events at three sizes and passed at 720 servers. At 300 the `footprint` check failed 4.6 s after every controller was killed, and at 240 a baseline was 2.8% too high. Neither was traced. With `"any"` it passed at 300.
+- `gentle`, scaled down and simulated under the default, accepted both events at three sizes and passed at 720 servers. At 300 the `footprint` check failed 4.6 s after every controller was killed, and at 240 a baseline was 2.8% too high. Both were the checks' mistakes.
+  The first [took a lapse for an order](bugs/lapse-taken-for-an-order.md), and is mended. In the second, caps were still being raised when the request came, so the leader rightly kept the baseline from before the earlier event. The drill's check takes 3 s with no rise for the end of a return, and a return under `ramp_mw_per_min` has such pauses. That is open: `tests/known/test_slow_return_in_a_drill.py`.
 - A site that states `slice_gap_mw` has the beat after a window too, since its target needs the slices until the window's last moment. To keep the claim whole after the window would not help: on `rated` the gap is twice the limit, and slower releases would only prolong it.
 - Jobs that end by themselves can be more than 5% of the servers. With 12, 25 and 45 of 106 jobs cancelled before a deep booking, rises stayed under 85% of the limit, but nothing bounds that. `tests/known/test_many_sliced_jobs_end.py` passes the limit with 15 of 100.
 
 ## Rises that pass the book, and not the limit
 
-Four runs on hardware that is worse than rated rise by more than the book had claims for. None passed the limit.
+Five runs on hardware that is worse than rated rise by more than the book had claims for. None passed the limit.
 
 - In plan 519851903 caps took 1.03 of their rated time. The book has a row for 1 and one for 1.25, and a speed between them passed both by 18 W of 2,385, as the rise ended. To cover every speed between two rows would cost about a fifth of the pace of timed caps.
 - In seeds 56, 101 and 228 resumes take about twice their rated time, and the book gives them the rated one. We take that to be the cause, and did not trace them.
+  Plan `mixed-134276663` bears it out. Eight resumes took 0.49 s against a rating of 0.2, and a second rose by 2.5 kW with claims for 2.0 and a limit of 5.9. With resumes as rated it passes.
   Only the lag of a stop is measured, and that includes a GPU's queue, which does not slow a rise. So using it would slow every return on such sites.

@@ -21,6 +21,8 @@ PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
     "large-519851903": {"ramp book"},
     "minute-ramps-536107899": {"minute ramp", "offer"},
+    "minute-ramps-61000215-seed-26": {"minute ramp"},
+    "mixed-134276663": {"ramp book"},
     "mixed-134276699": {"target"},
     "mixed-381476757": {"target"},
     "mixed-381477008": {"reads"},
