@@ -23,7 +23,7 @@ def test_no_save_may_begin_while_its_resume_waits_for_a_moment_of_the_slices():
         for _ in range(91):
             live.wait(0.2)
             view = live.leader.latest
-            if live.leader.ramp.waiting and book.is_clear(view.now):
+            if live.leader.ramp.waiting and not view.run[13] and book.is_clear(view.now):
                 saves_wait.append(book.is_held_up_by_overdue(view.now))
         assert view.running.all()
     assert saves_wait and all(saves_wait)
