@@ -184,3 +184,14 @@ def test_a_device_that_ignores_the_release_fails_it_and_keeps_the_owners_limits(
             restore_limits(control, found, GPU, print)
     restore_limits(control, found, GPU, print)
     assert control.limits() == before
+
+
+def test_the_owners_limit_comes_back_on_a_device_that_shows_it_late(control, tmp_path, monkeypatch):
+    control.set_cap(3000)
+    before, found = control.limits(), FoundLimits(tmp_path)
+    found.mark_untouched()
+    RecordingControl(control, found).set_cap(GPU.peak_w)
+    stale, limits = [control.limits()] * 3, control.limits
+    monkeypatch.setattr(control, "limits", lambda: stale.pop() if stale else limits())
+    restore_limits(control, found, GPU, print)
+    assert limits() == before

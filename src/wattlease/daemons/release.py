@@ -2,11 +2,12 @@
 
 import fcntl
 import os
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from wattlease.devices.control import Control, Limits
+from wattlease.devices.control import READ_BACK_WAITS_S, Control, Limits
 from wattlease.devices.found_limits import FoundLimits, RecordingControl
 from wattlease.model.ports import DeviceError
 from wattlease.model.site import ServerType
@@ -78,11 +79,21 @@ def _put_back(control: Control, limits: Limits) -> bool:
     if limits.keys() != ours.keys():
         return False
     control.restore(limits)
-    return ours == limits or control.limits() != ours
+    return ours == limits or _comes_to_show(lambda: control.limits() != ours)
 
 
 def _lift(control: Control, peak_w: float) -> None:
     control.set_cap(peak_w)
     _, highest_w = control.range_w() or (0.0, peak_w)
-    if OWN_CAP_SLACK * (cap_w := control.cap_w()) < min(peak_w, highest_w):
-        raise DeviceError(f"the device took {peak_w:.0f} W, and still shows {cap_w:.0f} W")
+    if not _comes_to_show(lambda: OWN_CAP_SLACK * control.cap_w() >= min(peak_w, highest_w)):
+        raise DeviceError(
+            f"the device took {peak_w:.0f} W, and still shows {control.cap_w():.0f} W"
+        )
+
+
+def _comes_to_show(shows: Callable[[], bool]) -> bool:
+    for wait_s in READ_BACK_WAITS_S:
+        time.sleep(wait_s)
+        if shows():
+            return True
+    return False

@@ -5,15 +5,13 @@ from functools import partial
 from math import inf
 from typing import Any, TypeVar
 
-from wattlease.devices.control import PROBE_SHARE, Limits, TimeSource, restoring
+from wattlease.devices.control import PROBE_SHARE, READ_BACK_WAITS_S, Limits, TimeSource, restoring
 from wattlease.devices.redfish import Bmc, BmcRefusedError, Keys
 from wattlease.devices.redfish_limit import RedfishLimit, bounds_w, nearest_w
 from wattlease.devices.redfish_power import PowerResources, find_power
 from wattlease.model.ports import DeviceError
 
 SAMPLE_S = 1.0
-READ_BACK_WAITS_S = (0.0, 0.25, 0.5, 1.0)
-"""A BMC may answer a change before it shows it."""
 ROUNDING_FACTOR = 1.02
 OVERSHOOT_FACTOR = 1.1
 CORRECTION_S = 10.0

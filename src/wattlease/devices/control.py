@@ -8,6 +8,8 @@ from wattlease.model.ports import DeviceError
 
 PROBE_SHARE = 0.95
 """Of the present limit: a step that rounding cannot hide, and that a job hardly feels."""
+READ_BACK_WAITS_S = (0.0, 0.25, 0.5, 1.0)
+"""A BMC may answer a change before it shows it."""
 
 Limits = Mapping[str, Any]
 """Every setting that a cap changes, by name, in the hardware's own units."""

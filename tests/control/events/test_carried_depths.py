@@ -47,3 +47,12 @@ def test_a_reserve_that_begins_after_such_a_firing_loses_nothing_to_the_event():
     alone_mw = book(live, "?", 99, from_s=400).feasible_mw
     assert live.event("e", 10, 20, notice_s=30, drop_mw=0.035).result == "accepted"
     assert book(live, "??", 99, from_s=400).feasible_mw == pytest.approx(alone_mw, rel=0.02)
+
+
+def test_a_firing_from_full_load_counts_once_against_a_later_reserve():
+    live = LiveSite()
+    assert book(live, "long", 0.03, hold_s=1800).result == "accepted"
+    before_mw = book(live, "?", 99, from_s=330).feasible_mw
+    live.ask(api.CallReserve("long", "one"))
+    live.wait(30)
+    assert book(live, "??", 99, from_s=300).feasible_mw == pytest.approx(before_mw, rel=0.05)
