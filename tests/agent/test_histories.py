@@ -36,4 +36,4 @@ def test_it_describes_a_rank_as_far_as_it_knows_it():
     start = waiting.start(9)
     waiting.grant(tasks=[start, Describe(9)])
     assert running.replies == [Described(7, 1, 0)]
-    assert waiting.replies == [Described(9, 1, 0, "job", start.spec)]
+    assert waiting.replies == [Described(9, 1, 0, "job", start.spec, began_with=start.number)]
