@@ -11,6 +11,8 @@ To let the limit run under those caps was not taken: the job would pay for our c
 
 **Test.** `test_no_gang_starts_on_a_time_limit_that_the_caps_for_its_saves_could_stop`. Without the fix the simulated gang starts, though its booking is kept: only the real daemons showed the miss.
 
-**Cost.** Such a job waits for a deep booking that it would have ended before. That is so even if it never saves, since the agenda does not know which jobs do.
+**Cost.** Such a job waits for a deep booking that it would have ended before.
+
+**What failed.** The first fix took in jobs that never save. A tester of the fix found that such a gang then waited for a booking a day away. The agenda now has a trait for it, and `test_a_large_gang_that_never_saves_starts_on_its_time_limit` shows it.
 
 **Still open.** A smaller job is capped for its saves too, if other jobs' swings take over half of the ramp limit. That was not shown, and has no test.

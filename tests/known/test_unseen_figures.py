@@ -3,8 +3,12 @@
 import pytest
 
 from tests.control.live import LiveSite
+from tests.control.metering.test_long_limits import LimitedSite
 from tests.control.metering.test_start_loads import OTHER_HALL, accepted, figures_after
 from tests.known.marks import known, setting_up
+from wattlease.model import api
+from wattlease.model.standing import StandingLimitRequest
+from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
@@ -29,3 +33,22 @@ def test_jobs_that_end_in_a_failover_just_after_a_limits_start_stay_in_its_load(
         with setting_up():
             answer, figures = lose_the_leader_and_two_jobs_at_a_limits_start(tenths / 10)
         assert figures.counted_from_mw == answer.baseline_mw
+
+
+@known("no hall is held yet, so the seconds in which leases had lapsed count as free")
+def test_a_limit_that_first_binds_in_an_outage_leaves_the_baseline_whole():
+    with setting_up():
+        live = LimitedSite(JobGroup("work", 12), servers=12)
+        assert (
+            live.ask(api.BookStandingLimit(StandingLimitRequest("feed", 0.066, 10))).result
+            == "accepted"
+        )
+    for relay in live.cluster.relays:
+        relay.kill()
+    live.wait(16)
+    live.ask(api.SetLimit("feed", 1, 0.066))
+    live.wait(2)
+    for relay in live.cluster.relays:
+        relay.revive()
+    live.wait(30)
+    assert live.status().baseline_mw >= 0.99 * live.power_mw()

@@ -45,6 +45,7 @@ class TraitColumns:
     checkpoint_gb = _Column[Floats]()
     duty = _Column[Floats]()
     saves_fail = _Column[Mask]()
+    saves = _Column[Mask]()
 
     def column(self, name: str) -> NDArray[Any]:
         raise NotImplementedError

@@ -349,3 +349,12 @@ def test_bookings_cannot_take_a_mandatory_orders_place():
         assert live.ask(api.SubmitSchedule(ScheduleRequest(f"week-{n}", rows))).result == "accepted"
     assert live.event("plain", 5, 5, drop_mw=0.03).code == "over_limit"
     live.assert_kept(live.event("order", 5, 5, drop_mw=0.03, mandatory=True))
+
+
+def test_a_large_gang_that_never_saves_starts_on_its_time_limit():
+    live = LiveSite(6, jobs=(), layout={"ramp_mw_per_s": 0.015})
+    booked = live.event("booked", 10, 10, 175, limit_mw=0.009)
+    live.submit("gang", servers=3, pause="never", time_limit_s=60)
+    live.wait(20)
+    assert live.state("gang") == "running"
+    live.assert_kept(booked)

@@ -66,6 +66,7 @@ class Load:
     checkpoint_gb: Floats
     duty: Floats
     saves_fail: Mask
+    saves: Mask
 
     @classmethod
     def of(cls, snapshot: SiteSnapshot) -> "Load":

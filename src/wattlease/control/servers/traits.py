@@ -51,6 +51,8 @@ class Traits(NamedTuple):
     """The share of the time for which it still runs while paused. 0 unless it is sliced."""
     saves_fail: bool = False
     """Its last tries at a checkpoint have failed, so parking it backs no promise."""
+    saves: bool = False
+    """It takes checkpoints."""
 
 
 TRAITS = np.dtype(
@@ -134,4 +136,5 @@ def traits_of(
         save_s=save_s,
         checkpoint_gb=spec.checkpoint_gb,
         duty=pattern.duty if pattern else 0.0,
+        saves=spec.can_save,
     )
