@@ -27,17 +27,17 @@ class Bystanders:
 
     def begin_order(self, program: ProcessTree, number: signal.Signals | None) -> None:
         """The busiest process is taken to be needed, and so is each that has a handler."""
-        self._seen, self._busy_s = _commands(program), self._clock.now_s
-        self._left = dict(self._seen)
-        busiest = max([program.pid, *(pid for pid, _ in self._seen)], key=procfs.cpu_ticks)
-        for (pid, _), line in self._seen.items():
+        self._seen, self._left, self._busy_s = {}, {}, self._clock.now_s
+        self._find(program)
+        busiest = max([program.pid, *(pid for pid, _ in self._left)], key=procfs.cpu_ticks)
+        for (pid, _), line in self._left.items():
             if pid == busiest or (number and expects(pid, number) and not is_shell(pid)):
                 self._needed.add(line)
 
     def look(self, program: ProcessTree) -> None:
         """A process that only one look finds, such as a monitor's `date`, is not waited for."""
-        before, self._left = self._left, _commands(program)
-        self._seen |= self._left
+        before = self._left
+        self._find(program)
         lasting = (line for key, line in self._left.items() if key in before)
         if not set(lasting) <= self._known - self._needed:
             self._busy_s = self._clock.now_s
@@ -53,8 +53,16 @@ class Bystanders:
         waits = self._clock.now_s < self._busy_s + self._wait_s
         return (self._alone or self._gang.confers) and not self._gang.on_any_rank(waits)
 
+    def _find(self, program: ProcessTree) -> None:
+        """Without the first process, or a script's `sleep`, for which the script itself stands.
 
-def _commands(program: ProcessTree) -> dict[tuple[int, int], bytes]:
-    """Without the first process, or a script's `sleep`, for which the script itself stands."""
-    others = (x for x in program.processes() if x.pid != program.pid and x.name != "sleep")
-    return {(each.pid, each.started): procfs.command_line(each.pid) for each in others}
+        A shell's fork has its parent's command line until its exec, so it counts at a second look.
+        """
+        before, self._left = self._left, {}
+        for each in program.processes():
+            if each.pid != program.pid and each.name != "sleep":
+                key = each.pid, each.started
+                counts = key in before or not is_shell(each.pid)
+                self._left[key] = procfs.command_line(each.pid)
+                if counts:
+                    self._seen[key] = self._left[key]
