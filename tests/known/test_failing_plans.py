@@ -26,7 +26,10 @@ BROKEN = {
     "mixed-134276699": {"target"},
     "mixed-381476757": {"target"},
     "mixed-381477008": {"reads"},
+    "mixed-491636160": {"ramp book"},
     "new-terms-249064350": {"load"},
+    "plain-491636124": {"target"},
+    "slow-rounds-491636263": {"load"},
 }
 """The rules that each is known to break. To break any other is a new bug."""
 
