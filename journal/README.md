@@ -40,7 +40,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [load-of-a-held-scope](load-of-a-held-scope.md): following a drop's load while no reading is free. Since fixed-target, only until its acceptance.
 - [cost-at-full-size](cost-at-full-size.md): what the fixes cost at 12,000 servers.
 - [older-releases](older-releases.md): running only beside the last release, and opening older logs through migrations.
-- [last-checks-of-0.6.0](last-checks-of-0.6.0.md): the drills, records, sweeps and scripts that were run after the last fixes.
+- [last-checks](last-checks.md): the drills, records, sweeps and scripts that were run after the last fixes.
 - [testers-scripts-rerun](testers-scripts-rerun.md): what became of the scripts that first showed the bugs.
 - [caveats](caveats.md): each caveat of 0.3.0's manual, and whether it is gone, a known issue or a limit.
 - [release-not-taken](release-not-taken.md): the release with reserves, and which of its fixes were carried over.

@@ -17,7 +17,7 @@ Each is one run on a fresh seed, at `6b8b6d2c`, on six or eight cores.
 A model tester who wrote none of the fixes made the checker. It records many clients of 21 real servers' daemons under faults, restores and stepped clocks, and holds the record to the promises.
 Ten fresh seeds ran at `975370da`, with 44,360 calls, 523 faults, 99 windows, 102 limits and 8 firings. None broke a promise.
 
-The first seven drew no firing at all, so the last three were told to sell reserves. The checker also makes notes of what is past the fault budget or under a stated caveat. The worst was a report that claimed 356 kJ where 299 were given, in a window that held a restore and five other faults.
+The first seven drew no firing at all, so the last three were told to sell reserves. The checker also makes notes of what is past the fault budget or under a stated caveat. The worst was a report that claimed 356 kJ where 299 were given, in a window that held a restore and five other faults. Power also rose once at 115% of the ramp limit, as the first jobs were launched.
 
 ## Sweeps
 
@@ -29,7 +29,7 @@ The first seven drew no firing at all, so the last three were told to sell reser
 
 All six fail in the same way at `cedd79f2`, so none comes from the last fixes. They are untraced, and three are in `tests/known/plans`. So the fixes to the bounds show, but the share of failures has not fallen measurably. The aim was 3,000 runs with none.
 
-In the last sweep about 55 runs had a drill's guess of the baseline excused, and the named seconds checked instead. Seven had an offer excused, three a standing limit, and one each a response, a deadline and a delivery. About 2.5% of kept windows read `unknown`.
+In the last sweep 53 runs had a drill's guess of the baseline excused, and the named seconds checked instead. Seven had an offer excused, three a standing limit, and one each a response, a deadline and a delivery. About 2.5% of kept windows read `unknown`.
 
 ## The testers' scripts
 
