@@ -39,6 +39,30 @@ class Power(Protocol):
     def shut_down(self) -> None: ...
 
 
+class Throttle(Protocol):
+    """Takes a server below its lowest cap within about 0.2 s, and stops no program for long.
+
+    It stays in force with the agent and the guard both dead, until it is changed or the server
+    boots. Each call may raise `DeviceError`.
+    """
+
+    def set_share(self, share: float) -> None:
+        """Ask that the job draw this share, from 0.1 to 1, of what it would draw above idle.
+
+        Only the meter shows whether it took, and how much it gave. The same share may be asked
+        for again, and is then applied again.
+        """
+
+    def share(self) -> float:
+        """The last that any process asked for in this boot; 1 if none has."""
+
+    def is_ready(self) -> bool:
+        """False if it is known that it could not slow the rank that is here. It never raises."""
+
+    def pulses(self) -> bool:
+        """Whether this server slows a gang by stopping it ten times a second. It never raises."""
+
+
 class Switches(Protocol):
     """Servers' power switches, reached out of band by a controller. May raise `DeviceError`."""
 
