@@ -74,7 +74,7 @@ spec:
         || !oldObject.spec.?schedulingGates.orValue([]).exists(gate, gate.name == 'wattlease/power')
     - message: a promise to the grid counts on how this pod may be paused
       expression: >-
-        ['wattlease/pause', 'wattlease/least-run', 'wattlease/longest-stall-s', 'wattlease/grace-s', 'wattlease/start-s', 'wattlease/probe-s', 'wattlease/deadline-s'].all(key,
+        ['wattlease/pause', 'wattlease/least-run', 'wattlease/least-speed', 'wattlease/longest-stall-s', 'wattlease/grace-s', 'wattlease/start-s', 'wattlease/probe-s', 'wattlease/deadline-s'].all(key,
         object.metadata.?annotations[?key].orValue('') == oldObject.metadata.?annotations[?key].orValue(''))
     - message: a promise to the grid counts on slicing this pod, and a deadline or a DaemonSet as its owner would end that
       expression: >-

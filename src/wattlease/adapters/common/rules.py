@@ -1,5 +1,6 @@
 """A job's weight and workload, and how it may be paused."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -20,15 +21,20 @@ class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     pause: ExternalPause | None = None
     least_run: Annotated[float, Meta(ge=0.01, le=1)] | None = None
     longest_stall_s: Annotated[float, Meta(ge=0.1, le=3600)] | None = None
+    least_speed: Annotated[float, Meta(gt=0, le=1)] | None = None
 
     def under(self, other: "Rule") -> "Rule":
         """With whatever the other rule sets."""
         return msgspec.structs.replace(self, **msgspec.to_builtins(other))
 
     def under_owners(self, wish: "Rule", most_weight: float | None) -> "Rule":
-        """The same for what a job's owner has written, who may raise its weight only so far."""
+        """The same for what a job's owner has written, who may raise its weight only so far.
+
+        An owner may raise the site's `least_speed`, and never lower it.
+        """
         rule, most = self.under(wish), max(self.weight or 1.0, most_weight or 0.0)
-        return rule.under(Rule(weight=min(rule.weight or 1.0, most)))
+        least_speed = highest_floor((self.least_speed, wish.least_speed))
+        return rule.under(Rule(weight=min(rule.weight or 1.0, most), least_speed=least_speed))
 
     def checked(self, site: Site) -> "Rule":
         """With its workload as the site spells it. Raises `ValueError` if the site has none."""
@@ -36,6 +42,10 @@ class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
         if workload is not None and workload not in site.workload_named:
             raise ValueError(f"the site has no workload {workload!r}")
         return self.under(Rule(workload=workload))
+
+
+def highest_floor(least_speeds: Iterable[float | None]) -> float | None:
+    return max(filter(None, least_speeds), default=None)
 
 
 def check_workloads(rules: dict[str, Rule], site: Site) -> None:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.adapters.common.lockstep import locksteps
-from wattlease.adapters.common.rules import Rule, WorkloadChooser, within_bounds
+from wattlease.adapters.common.rules import Rule, WorkloadChooser, highest_floor, within_bounds
 from wattlease.control import ramp_limit
 from wattlease.model.jobs import SHARED, JobSpec, Tenants
 from wattlease.model.site import Site
@@ -146,6 +146,9 @@ class SharedServers:
         for server, here in tenants_on.items():
             if any(tenant.full_speed for tenant in here):
                 terms[server] = replace(_gentlest(terms[server], set(), False), full_speed=True)
+            # A cap slows all of a server's tenants alike, so the highest floor binds it.
+            floors = terms[server].least_speed, *(tenant.rule.least_speed for tenant in here)
+            terms[server] = replace(terms[server], least_speed=highest_floor(floors))
         return terms
 
     def _units(

@@ -64,7 +64,9 @@ class StartQuestions:
 
     def shape(self, facts: PodFacts) -> PodShape:
         terms = facts.rule.workload, facts.requested, facts.most, _node_choice(facts.pod)
-        return PodShape(facts.pod.metadata.namespace, *terms, facts.gang in self._hurried)
+        # A question cannot name a floor, and a grant for full speed covers any.
+        is_hurried = facts.gang in self._hurried or facts.rule.least_speed is not None
+        return PodShape(facts.pod.metadata.namespace, *terms, is_hurried)
 
     def request(self, gangs: list[list[PodFacts]]) -> ReserveStart | None:
         """Each pod counts as never sliced, on the kind of node where it would draw most.

@@ -87,7 +87,8 @@ class StartGrants:
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
-        full_speed = why_unlendable(job, view) is not None
+        # A question cannot name a floor, and a grant for full speed covers any.
+        full_speed = bool(why_unlendable(job, view) or self._rules.surest_speed(job))
         pausable = job.exclusive and self._registering and not full_speed
         pause = self._rules.surest_pause(job) if pausable else "never"
         for_s = view.policy.longest_run_s(job)

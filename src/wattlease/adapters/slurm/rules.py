@@ -16,6 +16,7 @@ from wattlease.adapters.common.rules import (
     Weight,
     WorkloadChooser,
     check_workloads,
+    highest_floor,
     within_bounds,
 )
 from wattlease.adapters.slurm.ports import QueueEntry
@@ -73,12 +74,18 @@ def read_comment(comment: str) -> Rule:
     return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
 
 
+def _in_each_partition(job: QueueEntry) -> list[QueueEntry]:
+    return [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
+
+
 class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
+        self._counted_speed: dict[str, float] = {}
+        """By handle: the lowest `least_speed` that a job has had since then, or 0 for none."""
         self._workloads = WorkloadChooser(site)
         self._kept_rule = lru_cache(KEPT_RULES)(self._rule_of)
 
@@ -97,6 +104,7 @@ class JobRules:
             external=PREFIX + job.id,
             least_run=rule.least_run if pause == "slice" else None,
             longest_stall_s=rule.longest_stall_s if pause == "slice" else None,
+            least_speed=rule.least_speed,
         )
 
     def pause(self, job: QueueEntry) -> ExternalPause:
@@ -106,11 +114,15 @@ class JobRules:
         """What it will allow at least, in whichever of its partitions it starts."""
         if job.het_id:  # Another component may forbid slices, or have this one sliced with it.
             return "never"
-        options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
-        return "slice" if all(map(self._takes_slices, options)) else "never"
+        return "slice" if all(map(self._takes_slices, _in_each_partition(job))) else "never"
+
+    def surest_speed(self, job: QueueEntry) -> float | None:
+        """The highest `least_speed` that it may have, in whichever of its partitions it starts."""
+        return highest_floor(self.rule(each).least_speed for each in _in_each_partition(job))
 
     def granted(self, job: QueueEntry, pause: ExternalPause) -> None:
         self._counted[job.handle] = Pausing(pause)
+        self._counted_speed[job.handle] = self.surest_speed(job) or 0.0
 
     def count_on(
         self,
@@ -118,14 +130,18 @@ class JobRules:
         registered: Mapping[str, JobSpec],
         starting: Collection[str],
     ) -> None:
-        """These jobs reach an event, so none may now become harder to pause. All others may.
+        """These jobs reach an event, so none may now become harder to slow. All others may.
 
         `registered` is by id, and `starting` has the handles of those whose grants still stand.
         """
-        before = self._counted
+        before, speeds = self._counted, self._counted_speed
+        self._counted_speed = {handle: speeds[handle] for handle in starting if handle in speeds}
         self._counted = {handle: before[handle] for handle in starting if handle in before}
         for job in jobs:
             own = self._own_rule(job)
+            floors = [own.least_speed or 0.0, speeds.get(job.handle, inf)]
+            floors += [registered[job.id].least_speed or 0.0] if job.id in registered else []
+            self._counted_speed[job.handle] = min(floors)
             terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run, own.longest_stall_s)]
             terms += [before[job.handle]] if job.handle in before else []
             terms += [Pausing.of(registered[job.id])] if job.id in registered else []
@@ -150,7 +166,11 @@ class JobRules:
 
     def rule(self, job: QueueEntry) -> Rule:
         rule, counted = self._own_rule(job), self._counted.get(job.handle)
-        if counted is None or counted.pause == "never" or job.state == "PENDING":
+        if job.state == "PENDING":
+            return rule
+        if (speed := self._counted_speed.get(job.handle, inf)) < (rule.least_speed or 0.0):
+            rule = msgspec.structs.replace(rule, least_speed=speed or None)
+        if counted is None or counted.pause == "never":
             return rule
         return msgspec.structs.replace(rule, **counted._asdict())
 
