@@ -76,8 +76,7 @@ def test_the_log_and_the_next_snapshot_of_it(old):
     with closing(LogDisk(old / "controller")) as disk:
         state = backups.replay(disk.load())
     assert lost_from(old, state) == lost_from(old, decode(THIS.encode(state))) == []
-    in_use = max(FIRST_ROLLING_FORMAT, ledger_of(old)["format"])
-    assert (state.format, decode(encode(state))) == (in_use, state)
+    assert (state.format, decode(encode(state))) == (FIRST_ROLLING_FORMAT, state)
 
 
 def test_the_backup_restores(old):
@@ -94,6 +93,7 @@ def test_the_backup_restores(old):
         job.sessions, job.lent_s = (), job.lent_s + (now - backup.taken_at).total_seconds()
     for job in (job for job in whole.jobs.values() if job.kept_until):
         job.kept_until = now + KEPT_FOR
+    whole.access.doubted = sorted(whole.access.tokens)
     for enrolment in whole.access.enrolments.values():
         enrolment.revoked = True
     if not whole.standing_limits:  # Every event of the backup ended long ago.
@@ -139,6 +139,7 @@ def test_a_fleets_log_and_the_next_snapshot_of_it(old):
         ledger.apply(THIS.decode(data, FleetRecord))
     expected = json.loads((old / "expected" / "fleet.json").read_bytes())
     assert list(expected["splits"]) == list(ROUNDS)
+    expected["format"] = FIRST_ROLLING_FORMAT
     for state in (ledger.state, THIS.decode(THIS.encode(ledger.state), FleetState)):
         assert list(differences(expected, plain(state))) == []
 

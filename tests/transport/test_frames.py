@@ -11,6 +11,7 @@ from OpenSSL import SSL
 
 from tests.daemons.rig import keyrings, small_site
 from tests.transport.sessions import meet, shake
+from wattlease.model.release import THIS
 from wattlease.security.keys import Keyring, derive
 from wattlease.transport.frames import MAX_FRAME_BYTES, MAX_HANDSHAKE_BYTES, LinkError, Session
 
@@ -109,7 +110,7 @@ def dial_with_plain_tls(listener, pair, key, version=SSL.TLS1_3_VERSION):
     """The documented format, from a client that takes any listener and signs with `key`."""
     context = SSL.Context(SSL.TLS_METHOD)
     context.set_max_proto_version(version)
-    context.set_alpn_protos([b"wattlease/5"])
+    context.set_alpn_protos([b"wattlease/%d" % THIS.newest])
     if key is not None:
         name, now = x509.Name.from_rfc4514_string("CN=any"), datetime.now(UTC)
         draft = x509.CertificateBuilder(name, name, key.public_key(), 7, now, now)

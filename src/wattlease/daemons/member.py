@@ -32,7 +32,6 @@ from wattlease.model.api import (
     SyncTokens,
 )
 from wattlease.model.calls import Call
-from wattlease.model.lean import lean
 from wattlease.model.members import Checked, Listening, Members
 from wattlease.model.site import Relay, Site
 from wattlease.model.tasks import Parcel, ParcelTaken
@@ -211,7 +210,7 @@ class MemberDaemon(ABC, Generic[Core]):
             return outcome
         admission = msgspec.json.decode(outcome, type=EnrolledNode)
         keys = self._keys.issue(admission.site, admission.role, request.name)
-        return msgspec.json.encode({"keys": keys, "site": lean(admission.site)})
+        return msgspec.json.encode({"keys": keys, "site": admission.site})
 
     async def check_self(self) -> None:
         while True:

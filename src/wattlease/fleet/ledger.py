@@ -13,6 +13,7 @@ from wattlease.ledger.entries import EventAmended, EventWatched
 from wattlease.ledger.event_book import EventBook
 from wattlease.ledger.retention import latest
 from wattlease.model.chronicle import KEPT_DAYS
+from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.views import AuditLine
 from wattlease.replication.audit import THE_CLUSTER, AuditRecord, Stamp
 from wattlease.replication.entries import CommonChange, apply_common, decides_call
@@ -28,6 +29,7 @@ def _in_order(name: str) -> str:
 
 class FleetLedger:
     def __init__(self, state: FleetState) -> None:
+        state.format = max(state.format, FIRST_ROLLING_FORMAT)
         self.state = state
         self._audit_record = AuditRecord(state.audit)
         self.events = EventBook(state.events, self._audit)

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec import Raw, Struct, msgpack
 
-FIRST_ROLLING_FORMAT = 5
+FIRST_ROLLING_FORMAT = 7
 """Earlier formats are only read from disks. Their daemons cannot run beside this release's."""
 
 Kind = TypeVar("Kind")
@@ -17,10 +17,6 @@ Kind = TypeVar("Kind")
 
 class FormatError(ValueError):
     """A daemon that meets this stops, which the rest of the cluster takes as a crash."""
-
-
-class TooNewError(ValueError):
-    """An older format cannot hold this value."""
 
 
 class Codec(Protocol):
@@ -90,13 +86,6 @@ class ProductRelease:
     def encode(self, value: "Labelled") -> bytes:
         """An entry or a snapshot, in the format that it names."""
         return self.codecs[value.format].encode(value)
-
-    def as_held_in(self, older: int, value: Kind) -> Kind:
-        """What is left of a value in that format. Raises `TooNewError` if it cannot be held."""
-        if older == self.newest:
-            return value
-        held: Kind = self.decoder(older, type(value))(self.codecs[older].encode(value))
-        return held
 
     def decode(self, data: bytes, kind: type[Kind]) -> Kind:
         self.require(found := format_of(data), "the log")

@@ -6,7 +6,7 @@ from typing import Any, Generic, NamedTuple, cast
 
 from wattlease import raft
 from wattlease.model.calls import Call
-from wattlease.model.formats import ProductRelease, TooNewError
+from wattlease.model.formats import ProductRelease
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.audit import THE_CLUSTER
 from wattlease.replication.clock import CalendarClock
@@ -52,7 +52,6 @@ class Proposals(Generic[Change]):
         self._node, self._clock, self._host, self._rules = node, clock, host, rules
         self._release, self._format_in_use = release, format_in_use
         self._raised_to = 0
-        self._held_back: set[type] = set()
         self._by_index: dict[int, _Proposal] = {}
         self._client_bytes = 0
         self._gated: set[int] = set()
@@ -90,11 +89,7 @@ class Proposals(Generic[Change]):
         if any(barred.bars(change, call, now) for barred in self._barred):
             return False
         record = self._rules.record(self._format, self._clock.calendar(now), actor, change, call)
-        try:
-            data = self._release.encode(record)
-        except TooNewError:
-            self._hold_back(change)
-            return False
+        data = self._release.encode(record)
         # Encoding checks no bound. Once logged, such an entry would stop every controller for good.
         self._release.decoder(record.format, type(record))(data)
         if len(data) > ENTRY_BYTES:
@@ -114,11 +109,6 @@ class Proposals(Generic[Change]):
         record: Any = self._release.decode(failed, cast(type, self._rules.record))
         self._barred = [barred for barred in self._barred if now < barred.until]
         self._barred.append(_Barred(record.change, record.call, now + BARRED_S))
-
-    def _hold_back(self, change: Change | CommonChange) -> None:
-        if type(change) not in self._held_back:
-            self._held_back.add(type(change))
-            self._host.log("entry waits for the upgrade", kind=type(change).__name__)
 
     def applied(self, index: int) -> None:
         if (proposal := self._by_index.pop(index, None)) is None:

@@ -13,9 +13,8 @@ from traceback import format_exc
 from typing import Generic, ParamSpec, Protocol, TypeVar
 
 from wattlease import raft
-from wattlease.model.api import Caller, Problem, Reply, Request, Role
+from wattlease.model.api import Caller, Reply, Request, Role
 from wattlease.model.calls import Call
-from wattlease.model.formats import TooNewError
 from wattlease.model.release import THIS
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime, Timing
 from wattlease.model.views import SelfCheck
@@ -273,9 +272,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
 
     def take(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         self._now = now
-        if self._in_format(request, reply) is not None and not self._answered_here(
-            request, caller, reply, now
-        ):
+        if not self._answered_here(request, caller, reply, now):
             self._requests.take(request, caller, reply, now)
         self._advance(now)
 
@@ -283,21 +280,12 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
     def _start_and_deadline(self, event: str) -> tuple[datetime, float] | None:
         """Of an open event, as far as this controller has applied the log."""
 
-    def _in_format(self, request: Request, reply: Reply) -> Request | None:
-        """During an upgrade a request means what it would to the old release, or is turned away."""
-        try:
-            return self.release.as_held_in(in_use := self.state.format, request)
-        except TooNewError as error:
-            why = f"format {in_use} is in use, and cannot hold this request ({error})"
-            reply(Problem("unavailable", f"finish the upgrade first: {why}"))
-            return None
-
     def _handle(self, request: Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         handler = self._stand_in if self._failures.lasting else self._handler
         if self._answered_here(request, caller, reply, now):
             return
-        if handler and (held := self._in_format(request, reply)) is not None:
-            handler.handle(held, caller, reply, now)
+        if handler:
+            handler.handle(request, caller, reply, now)
 
     def written(self, write_id: int, now: LeaseTime) -> None:
         self._now = now

@@ -15,6 +15,8 @@ from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.replication.audit import Audit
 
+LAST_CORRECTED_FORMAT = 4
+"""Where a rule has changed since, the ledger itself looks at the entry's format."""
 MAX_FAILURES = 3
 """Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
 
@@ -22,7 +24,9 @@ MAX_FAILURES = 3
 def migrate_snapshot(state: State) -> None:
     if state.format == 1:  # It has no such list.
         state.finished_jobs = [job.number for job in state.jobs.values() if job.over]
-    state.format, state.last_sampled = FIRST_ROLLING_FORMAT, state.last_job
+    if state.format <= LAST_CORRECTED_FORMAT:
+        state.last_sampled = state.last_job
+    state.format = FIRST_ROLLING_FORMAT
 
 
 class OldEntries:
