@@ -16,28 +16,32 @@ from wattlease.model.jobs import Rehearsal, StopReason
 from wattlease.model.slices import Pattern
 from wattlease_lab.plant.hardware import Shape
 
-FORMAT = b"WLBOARD3"
+FORMAT = b"WLBOARD4"
 _HEAD = struct.Struct("<8sQQdddd")
 
 # Commands: rows of words that servers write and the plant watches.
 LAUNCHES, STOPS, CAP, PAUSE, SAVE, ACKNOWLEDGED, MOVING, REJECTIONS, SHUT_DOWN, TURN_ON = range(10)
-COMMANDS = 10
+THROTTLE = 10
+COMMANDS = 11
 # Words that a launch leaves for `scan`.
-TOKEN, JOB, RANK, PAUSABLE, SHARD_BYTES = range(10, 15)
+TOKEN, JOB, RANK, PAUSABLE, SHARD_BYTES = range(11, 16)
 # Words that the plant writes. The last three count only while SEEN equals LAUNCHES.
-STATE, CUT, LOST, SEEN, EXIT, HELD, SAVED = range(15, 22)
-IGNORED = 22
+STATE, CUT, LOST, SEEN, EXIT, HELD, SAVED = range(16, 23)
+IGNORED = 23
 """How many cap commands were ignored. Only checkers read it."""
-BOOTS = 23
-STEPS = 24
+BOOTS = 24
+STEPS = 25
 """A launch sets it for a rank that pauses only at a safe point."""
-STOPPED = 25
+STOPPED = 26
 """The plant sets it while a pause has taken effect."""
-ANSWER = 26
+ANSWER = 27
 """A launch sets it for an unmodified program: the place in `ANSWERS` of what it does when told."""
-REHEARSAL = 27
+REHEARSAL = 28
 """The place in `REHEARSALS` of what its keeper has seen of that."""
-WORDS = 28
+THROTTLE_LUCK = 29
+"""The seed that decides whether its next throttle command is ignored."""
+IGNORED_THROTTLES = 30
+WORDS = 31
 ANSWERS = ("", "saves", "stalls", "tears")
 REHEARSALS: tuple[Rehearsal, ...] = get_args(Rehearsal)
 
@@ -55,7 +59,8 @@ UNSLICED = 17
 FORMER_SHIFT, SHIFTED_AT = 18, 19
 NOTED_CAP, NOTED_TAPER = 20, 21
 NOTED_TOKEN, NOTED_LEFT = 22, 23
-REALS = 24
+ASKED_SHARE, THROTTLE_FAIL_RATE = 24, 25
+REALS = 26
 
 UP, OFF, BOOTING = range(3)
 
@@ -64,6 +69,7 @@ METER_AHEAD_S = 0.05
 TICKS_PER_S = 10_000
 VALUE_BITS = 24
 CAP_STEPS_PER_W = 16
+THROTTLE_STEPS = 10_000_000
 
 KEPT_LAUNCHES = 4
 _SLOT_BYTES = 2048

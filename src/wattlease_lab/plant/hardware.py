@@ -95,6 +95,9 @@ class Hardware(Struct, frozen=True):
     """By workload, where no exponent gives it: pairs of a share of its power and its speed."""
     slice_overshoot: float = 0.0
     """In a slice that follows a stop, a server passes its cap and its job's draw by this share."""
+    throttle_fail_rate: float = 0.0
+    without_throttle: frozenset[str] = frozenset()
+    """The server types that ignore every throttle command."""
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

@@ -222,13 +222,20 @@ class SimInstances:
                     own = rows == row
                     self.partial[job] += zip(at[own].tolist(), stopped[own].tolist(), strict=True)
 
+    def follow_throttles(self, throttle: Reals, now: float) -> None:
+        """A gang runs at the share of its most throttled server."""
+        least = np.ones(len(self._whole))
+        np.minimum.at(least, self.rows, throttle)
+        self._stalls.throttle(least, now)
+
     def take_partial(self, t_s: float, calendar_ahead_s: float) -> list[PartialJob]:
         taken = []
         for row, job in self._partial_rows.items():
             edges = [(at + calendar_ahead_s, stopped) for at, stopped in self.partial[job]]
             self.partial[job].clear()
             speed = float(self._free_speed[row])
-            taken.append(PartialJob(t_s, self._by_row[row].launch.job_id, speed, edges))
+            name, throttle = self._by_row[row].launch.job_id, float(self._stalls.throttles[row])
+            taken.append(PartialJob(t_s, name, speed, edges, throttle))
         return taken
 
     def _work(self, rows: Columns | slice, until: Reals | float) -> None:

@@ -47,6 +47,8 @@ class PartialJob(Struct, array_like=True):
     """Its slowest server's, while none is stopped."""
     edges: list[tuple[float, bool]]
     """When its first server stopped (True) or its last one resumed, in seconds since 1970."""
+    throttle: float = 1.0
+    """Its most throttled server's."""
 
 
 def meter_header(halls: int) -> str:

@@ -78,7 +78,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
 
 
 class PlantServer:
-    """Its `Power`, `Runner` and `Watchdog`. `clock` is the one that the plant is stepped by."""
+    """Its `Power`, `Throttle`, `Runner` and `Watchdog`. The plant is stepped by `clock`."""
 
     __slots__ = ("_board", "_clock", "_column", "_files", "_rng", "_start", "_written")
 
@@ -145,6 +145,26 @@ class PlantServer:
             self._set(at.IGNORED, self._get(at.IGNORED) + 1)
 
     def cap_pending(self) -> bool:
+        return False
+
+    def set_share(self, share: float) -> None:
+        if not 0 < share <= 1:
+            raise DeviceError(f"{share} is not a share for a throttle")
+        reals, luck = self._board.reals, Random(self._get(at.THROTTLE_LUCK))
+        self._set(at.THROTTLE_LUCK, luck.getrandbits(64))
+        reals[at.ASKED_SHARE][self._column] = share
+        if luck.random() >= reals[at.THROTTLE_FAIL_RATE][self._column]:
+            self._command(at.THROTTLE, round(share * at.THROTTLE_STEPS))
+        else:
+            self._set(at.IGNORED_THROTTLES, self._get(at.IGNORED_THROTTLES) + 1)
+
+    def share(self) -> float:
+        return self._board.reals[at.ASKED_SHARE][self._column]
+
+    def is_ready(self) -> bool:
+        return True
+
+    def pulses(self) -> bool:
         return False
 
     def read_w(self) -> float:

@@ -28,8 +28,13 @@ _FIRST_REQUEST_S = 11
 _RECOVERY_S = 25
 _REPAIR_S = 15
 """Between two faults of one target, so that the first is over before the next begins."""
-_GPU = {"idle_w": 1150.0, "min_cap_w": 4650.0, "peak_w": 7400.0, "checkpoint_w": 350.0}
-_CPU = {"idle_w": 300.0, "min_cap_w": 930.0, "peak_w": 1500.0, "checkpoint_w": 90.0}
+_GPU: dict[str, Any] = {
+    "idle_w": 1150.0,
+    "min_cap_w": 4650.0,
+    "peak_w": 7400.0,
+    "checkpoint_w": 350.0,
+}
+_CPU: dict[str, Any] = {"idle_w": 300.0, "min_cap_w": 930.0, "peak_w": 1500.0, "checkpoint_w": 90.0}
 
 
 def random_scenario_toml(seed: int) -> str:

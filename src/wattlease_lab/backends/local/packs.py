@@ -141,6 +141,7 @@ class AgentPack(Pack):
             hardware.boot,
             cap_note=hardware,
             limit_note=hardware,
+            throttle=hardware,
         )
         host, port = self._blueprint.agent_address(server)
         self._agents.add(self._keys(server), ports, host, None, port, self._renew_at(server))

@@ -4,7 +4,7 @@ No plant can know that another machine has stopped or capped the job. So each wr
 part's stops and speed, and the job's one stall and one speed are worked out here afterwards.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
@@ -29,11 +29,29 @@ class _WholeJob:
         stalls = Stalls(1, hardware.resume_cost_s)
         stalls.reset(0, hardware.programs[first.spec.workload])
         self._turns_s, self._works_from_s = [-np.inf], [-np.inf]
+        throttles = deque(self._throttles())
+
+        def throttle_until(until_s: float) -> None:
+            while throttles and throttles[0][0] <= until_s:
+                t_s, share = throttles.popleft()
+                stalls.throttle(np.array([share]), t_s)
+
         for rows, stopped, at_s in stalls.gang_edges(np.zeros(len(edges), np.intp), stops, times_s):
+            throttle_until(at_s[0])
             stalls.follow(rows, stopped, at_s)
             self._turns_s.append(at_s[0])
             self._works_from_s.append(stalls.works_from[0])
+        throttle_until(np.inf)
         self._fails_s = max(0.0, float(stalls.fails_at[0]))
+
+    def _throttles(self) -> Iterator[tuple[float, float]]:
+        """Whenever a plant's least throttle changes: the time, and the least on all plants."""
+        shares = [1.0] * len(self._parts)
+        steps = [(step.t_s, n, step.throttle) for n, own in enumerate(self._parts) for step in own]
+        for t_s, plant, share in sorted(steps):
+            if share != shares[plant]:
+                shares[plant] = share
+                yield t_s, min(shares)
 
     def speed(self, t_s: Floats) -> Floats:
         speeds = [
