@@ -3,14 +3,11 @@
 from math import inf
 
 from wattlease.model.ports import DeviceError, Power, UnansweredError
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime, Ratings
 
 STUCK_AFTER = 3
 REASSERT_S = 30.0
 """Other software can reset a cap, which the meter shows only while the job wants more."""
-SLICED_CALM_S = 5 * PERIOD_S
-"""A sampled meter can miss a slice's top, so one low reading does not undo a failure."""
 CALM_S = 60.0
 """A job's swing may take it under a cap that has failed, but not for this long."""
 MOVE_S = 5.0
@@ -27,6 +24,7 @@ class Capper:
         "_failed_at",
         "_failed_w",
         "_failures",
+        "_former_w",
         "_least_first_w",
         "_mended_at_w",
         "_move_by",
@@ -69,6 +67,8 @@ class Capper:
         self._move_by = inf
         """A meter that still gives `_reading_w` at this time is frozen."""
         self._least_first_w = 0.0
+        self._former_w = inf
+        """The highest cap before this one that may not have ended its fall."""
         self._reassert_at = 0.0
         self.accept_by = inf
         """A device that has still not accepted a lower cap then is stuck, whatever the meter says.
@@ -88,7 +88,7 @@ class Capper:
 
     def rate(self, ratings: Ratings) -> None:
         self._check_s = ratings.cap_check_s
-        self._tolerance = ratings.meter_bias + 3.5 * ratings.meter_noise + 0.001
+        self._tolerance = ratings.meter_tolerance
         self._reached = 0.999 - ratings.meter_bias - ratings.meter_noise
 
     @property
@@ -110,6 +110,7 @@ class Capper:
         pinned &= self._top_w >= self._reached * self.cap_w
         if pinned and cap_w > SURE_RAISE * self.cap_w:
             self.expect_a_move(now)
+        self._former_w = self.loosest_w(inf, now) or inf
         self.cap_w, self._mended_at_w, self._top_w = cap_w, 0.0, self._reading_w
         self.unproven = True
         self._command()
@@ -130,27 +131,31 @@ class Capper:
         """A first reading under this may have frozen before we began, so it has to move."""
         self._least_first_w = draw_w
 
-    def check(
-        self, now: LeaseTime, at_top: bool = True, sliced: bool = False, overshoot: float = 0.0
-    ) -> None:
-        """Read the meter and, if the cap has had its time and did not take, try again.
+    def loosest_w(self, peak_w: float, now: LeaseTime) -> float:
+        """The highest cap that may be in force."""
+        if self.over or self._failures or self.uncappable:
+            return peak_w
+        return min(max(self._former_w, self.cap_w), peak_w) if now < self.settled_at else self.cap_w
 
-        Any reading can show that it failed. One from between two slices cannot show that it took.
-        This reading may be over a cap that works by the share `overshoot`.
+    def check(self, now: LeaseTime) -> None:
+        self.read(now)
+        self.judge(now)
+
+    def judge(self, now: LeaseTime, telling: bool = True) -> None:
+        """If the cap has had its time and the last reading shows that it did not take, try again.
+
+        Any reading can show that it failed, and only a `telling` one that it took.
         """
-        self._read(now)
         if self.accept_by < inf:
             self._await_device(now)
         if now < self.settled_at:
             return
         excess = self.draw_w / self.cap_w - 1
-        over = self.draw_w / (self.cap_w * (1 + overshoot)) - 1 > self._tolerance
-        if self.uncappable or over or (self.unmetered and self.unproven):
+        if self.uncappable or excess > self._tolerance or (self.unmetered and self.unproven):
             self._fail(now)
             return
         pinned = abs(excess) <= self._tolerance
-        missed = sliced and self.over and not pinned and now < self.settled_at + SLICED_CALM_S
-        if at_top and not missed and not self.unmetered:
+        if telling and not self.unmetered:
             self.over = self.unproven = False
             self._unconfirmed = 0
             # A stuck server under its cap may only be idle. One pinned to it has been mended.
@@ -169,7 +174,7 @@ class Capper:
         elif now >= self.accept_by:
             self.uncappable, self._unconfirmed = True, max(self._unconfirmed, STUCK_AFTER)
 
-    def _read(self, now: LeaseTime) -> None:
+    def read(self, now: LeaseTime) -> None:
         try:
             reading_w = self._power.read_w()
         except DeviceError as error:

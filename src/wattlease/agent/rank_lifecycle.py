@@ -15,8 +15,6 @@ from wattlease.model.tasks import (
     Save,
     Saved,
     SetTenants,
-    Shift,
-    Shifted,
     Start,
     Stop,
     Stopped,
@@ -101,9 +99,6 @@ class RankLifecycle:
         self.replies.clear()
         if saved and rank and rank.token == saved.token and saved not in replies:
             replies = *replies, saved
-        if rank is not None and (rank.shift_s or rank.former_for_s):
-            former = rank.former_shift_s, rank.former_for_s
-            replies = *replies, Shifted(rank.token, rank.shift_s, *former)
         if rank is not None and (rank.exit_code or rank.ended_when_told):
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
@@ -145,11 +140,6 @@ class RankLifecycle:
             self._runner.launch(self._start)
             self._start = None
         self.rank = self._runner.scan()
-
-    def shift(self, shift: Shift) -> None:
-        rank = self.rank
-        if rank and rank.token == shift.token and rank.paused and rank.pattern:
-            self._runner.shift(shift.shift_s)
 
     def set_tenants(self, task: SetTenants) -> None:
         if self.rank and self.rank.token == task.token and self._runner.set_tenants(task.tenants):
@@ -216,10 +206,7 @@ class RankLifecycle:
             self._start or self._runner.launched_by(),
         )
         if start and start.token == token:
-            phase_s, run_s = 0.0, None if start.sliceable else 0.0
-            if start.pattern:
-                phase_s, run_s = start.pattern.phase_s, start.pattern.run_s
-            told = start.job_id, start.spec, phase_s, start.owner, run_s
+            told = start.job_id, start.spec, start.owner
             began = start.done, start.number, start.rehearsal
             reply = Described(token, held.job, held.rank, *told, *began)
         self.replies.append(reply)

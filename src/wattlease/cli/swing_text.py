@@ -12,10 +12,11 @@ if TYPE_CHECKING:
 
 JOBS_SHOWN = 3
 CURES = {
-    "full_speed": "it runs at full speed, and should allow caps and slices",
-    "never_paused": "it may never be paused, and should allow slices",
-    "too_large": "it is too large to be stopped",
-    "unmeasured": "its stop has yet to be measured, which needs a quiet time and room in the ramp",
+    "full_speed": "it runs at full speed, and should allow caps and throttles",
+    "never_paused": "it may never be paused, and should allow a throttle",
+    "too_large": "its servers can only throttle in pulses, and it is too large for that",
+    "unmeasured": "its throttle has yet to be measured, at a quiet time with room in the ramp",
+    "no_throttle": "its servers have no throttle that works: see `wattlease doctor`",
     "slow_pause": "it needs a longer deadline, or shorter steps",
 }
 
@@ -49,8 +50,6 @@ def held_down_by(holders: "list[OfferHolder]") -> list[tuple[str, str]]:
 
 
 def _cure(holder: "OfferHolder") -> str:
-    if holder.needs_ramp_mw_per_s is None and (gap_mw := holder.needs_slice_gap_mw):
-        return f"its type of server is sliced only with `slice_gap_mw = {gap_mw:g}`"
     if holder.needs_ramp_mw_per_s is None:
         return CURES[holder.cause]
     return (

@@ -19,12 +19,13 @@ Logged, and so read from the ledger:
   `CatchUps`               the targets that have given way to a minute's limit, and their lines
   `StraySwings`            the largest step seen in load of no known job
   `Smoother.*`             the troughs of the jobs that are smoothed
-  `CapSpeeds`, `TimeKeeper`, `TraceRecorder.*`, `Firings`   caps' speeds; the time that jobs have
-                           left; events' seconds and verdicts; the firings of reserves
+  `CapSpeeds`, `ThrottleSpeeds`   what each type's caps and throttle were seen to do
+  `TimeKeeper`, `TraceRecorder.*`, `Firings`   the time that jobs have left; events' seconds and
+                           verdicts; the firings of reserves
 
 Rebuilt from what servers, relays, stores and the last leader report:
-  `ServerTable.*`, `Observer.*`, `Attendance`   readings, caps in force, what jobs want, shifts of
-                           slices. Until a server answers, it counts at its peak
+  `ServerTable.*`, `Observer.*`, `Attendance`   readings, caps in force, what jobs want.
+                           Until a server answers, it counts at its peak
   `History.*`, `OutageBackfill`, `SiteMeterValidator`, `LikelyOverhead`   recent power and trust in
                            the site meter, which followers get each second; the relays' sums for
                            any gap
@@ -61,11 +62,11 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `AdapterWatch`           when each adapter last checked in. That it is expected is logged
   `ReachProbe`             a measurement that is under way. The last result is logged
   `ScheduleDesk.*`         schedules that are being judged, which clients also send again
-  `Probes.*`, `SliceKeeper`, `Troughs`, `Chronicler`, `AlarmLog`   tries and turns under way; the
-                           last second's ripple; the hour's unlogged part; what has been said
+  `Probes.*`, `Chronicler`, `AlarmLog`   tries and turns under way; the hour's unlogged part; what
+                           has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
   `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`,
-  `Decisions`, `Outbox`, `HeadStart`   caches and plumbing
+  `Decisions`, `Outbox`   caches and plumbing
 """
 
 from collections.abc import Callable

@@ -2,25 +2,22 @@
 
 The book in `control/ramp` grants every rise against these windows. The other functions say how
 large a claim the book can ever grant, so that planning and admission lower only what it can bring
-back: a gang that is frozen returns in one step, and slices leave a ripple for as long as they last.
+back: a gang that is frozen returns in one step.
 """
 
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from wattlease.model.job_terms import SliceTerms
+from wattlease.model.lever import LARGEST_PULSE
 from wattlease.model.minute_ramp import LARGEST_STEP, MINUTE_S, RISE_SHARE, USUAL_STEP, fall_w_per_s
 from wattlease.model.site import Site
-from wattlease.model.slices import LARGEST_PULSE
 from wattlease.model.timing import NEVER
 
 USABLE = 0.95
 """Of the ramp limit. The rest covers what estimates miss."""
-TOLERATED_RIPPLE = 0.3
-"""A ripple of this share of the ramp limit is left alone: one gang can make nearly as much."""
-MOST_RIPPLE = 0.5
-"""No promise counts on slices that would make more. The rest is for swings and cut-off servers."""
+LARGE_SWING = 0.3
+"""Of the ramp limit. A job that moves by more at once is worth treating by itself."""
+SWINGS_SHARE = 0.5
+"""Of the ramp limit: what jobs' own swings are expected to leave for other rises."""
 MOST_OVERHEAD_PER_W = 0.5
 """For each watt by which servers rise, a site meter shows at most this much in losses and fans."""
 
@@ -47,7 +44,7 @@ def has_minute_limit(site: Site) -> bool:
 
 
 def minute_w(site: Site) -> float:
-    """The limit on a minute's rise or fall. It is on 10 s means, so no ripple counts against it."""
+    """The limit on a minute's rise or fall. It is on 10 s means."""
     return NEVER if site.ramp_mw_per_min is None else site.ramp_mw_per_min * 1e6
 
 
@@ -78,7 +75,7 @@ def largest_step_w(site: Site) -> float:
 
 
 def largest_pulse_w(site: Site) -> float:
-    """The most that one job's slice may rise by."""
+    """The most that one job may pulse by, where its throttle stops all its ranks at once."""
     return LARGEST_PULSE * largest_step_w(site)
 
 
@@ -87,23 +84,9 @@ def step_beside_w(site: Site, taken_w: float) -> float:
     return USABLE * largest_step_w(site) - taken_w
 
 
-def tolerated_ripple_w(site: Site, room_w: float = NEVER) -> float:
-    """From trough to peak. `room_w` is what other rises leave of the limit."""
-    return min(TOLERATED_RIPPLE * largest_step_w(site), room_w)
+def large_swing_w(site: Site) -> float:
+    return LARGE_SWING * largest_step_w(site)
 
 
-def most_ripple_w(site: Site, room_w: float = NEVER) -> float:
-    return min(MOST_RIPPLE * largest_step_w(site), room_w)
-
-
-def as_it_was(site: Site, now: SliceTerms, then: SliceTerms) -> Site:
-    """A site that would give a job of one workload the slices that it got under earlier terms."""
-    if now == then:
-        return site
-    scale = max(now.step_w, 1.0) / max(then.step_w, 1.0)
-    return replace(
-        site,
-        ratings=replace(site.ratings, clock_error_s=then.clock_error_s),
-        ramp_mw_per_s=then.ramp_mw_per_s * scale,
-        ramp_mw_per_min=then.ramp_mw_per_min and then.ramp_mw_per_min * scale,
-    )
+def beside_swings_w(site: Site) -> float:
+    return SWINGS_SHARE * largest_step_w(site)

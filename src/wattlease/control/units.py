@@ -16,7 +16,7 @@ from wattlease.control.frozen import freeze
 from wattlease.control.groups import Groups
 from wattlease.control.scopes import WHOLE_SITE, Scopes
 
-LEFT_ALONE = {"full_speed": True, "pausable": False, "movable": False, "parkable": False}
+LEFT_ALONE = {"full_speed": 1, "least_share": 1, "pausable": 0, "movable": 0, "parkable": 0}
 """The traits of a unit that has a server in shadow, whatever its job allows."""
 Values = TypeVar("Values")
 
@@ -40,10 +40,10 @@ class TraitColumns:
     pausable = _Column[Mask]()
     movable = _Column[Mask]()
     parkable = _Column[Mask]()
-    pause_s = _Column[Floats]()
     save_s = _Column[Floats]()
     checkpoint_gb = _Column[Floats]()
-    duty = _Column[Floats]()
+    least_share = _Column[Floats]()
+    may_pulse = _Column[Mask]()
     saves_fail = _Column[Mask]()
     saves = _Column[Mask]()
 

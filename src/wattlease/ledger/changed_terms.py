@@ -24,4 +24,4 @@ def change_terms(state: State, old: JobTerms, new: JobTerms) -> None:
             job.stop = None
     state.stops = {kind: x for kind, x in state.stops.items() if workload_of(kind) not in void}
     if any(old.stops[name].meter_lag_s != new.stops[name].meter_lag_s for name in void):
-        state.cap_speeds = {}  # The rated lag was taken off each.
+        state.cap_speeds, state.throttles = {}, {}  # The rated lag was taken off each.

@@ -22,6 +22,18 @@ class CapSpeed(Struct, frozen=True, array_like=True, gc=False):
     """If instead they were all seen to take a small share of their rated time: 0 or a half."""
 
 
+class ThrottleSpeed(Struct, frozen=True, array_like=True, gc=False):
+    settle_s: float
+    """How long a server type's throttles were seen to take; 0 if no longer than rated."""
+    left: float
+    """The share of a job's draw on which they had no effect; 1 if they are of no use."""
+    samples: int
+
+    @property
+    def is_poor(self) -> bool:
+        return bool(self.settle_s or self.left)
+
+
 class StopSample(Struct, frozen=True, array_like=True, gc=False):
     job: int
     measure: StopMeasure

@@ -1,4 +1,4 @@
-"""How a server's draw follows a cap or a stop, by the hardware's ratings.
+"""How a server's draw follows a cap or a throttle, by the hardware's ratings.
 
 The leader's bounds and the relays' tallies both build on these terms, so they cannot disagree.
 Each function takes arrays, with one element for each server or job.
@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 from wattlease.model.timing import Ratings
 
 _Floats = NDArray[np.floating[Any]]
+MOST_RETRIES = 3
+"""No bound counts on more, by when a failure is too rare to need any cover."""
 
 
 def level_under_cap_w(low_w: _Floats, high_w: _Floats, cap_w: _Floats) -> _Floats:
@@ -29,8 +31,8 @@ def cap_left(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
     return _left(elapsed_s / max(ratings.cap_settle_s, 1e-3))
 
 
-def stop_left(ratings: Ratings, elapsed_s: _Floats) -> _Floats:
-    """The share of a stop's drop that is still to come, this long after the stop took hold."""
+def throttle_left(ratings: Ratings, elapsed_s: _Floats) -> _Floats:
+    """The same for a throttle, or for a job that stops."""
     return _left((elapsed_s + 1e-4) / (ratings.pause_settle_s + 1e-6))
 
 
@@ -48,6 +50,13 @@ def failed_cap_chance(ratings: Ratings, elapsed_s: _Floats | float) -> _Floats:
 def lasting_failed_cap_chance(ratings: Ratings) -> float:
     """The chance that a cap still has no effect once its retry has settled."""
     return min(ratings.cap_stuck_share + ratings.cap_fail_rate**2, 1.0)
+
+
+def failed_throttle_chance(ratings: Ratings, elapsed_s: _Floats) -> _Floats:
+    """The chance that a throttle has had no effect. The agent tries again after each check."""
+    retries = (elapsed_s - ratings.pause_settle_s) // ratings.throttle_check_s
+    chance: _Floats = ratings.throttle_fail_rate ** (1 + retries.clip(0, MOST_RETRIES))
+    return chance
 
 
 def _left(done: _Floats | float) -> _Floats:

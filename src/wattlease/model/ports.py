@@ -78,6 +78,7 @@ class Rank(Struct, gc=False):
     job: int
     rank: int
     pausable: bool
+    """It may be frozen, or held between steps."""
     paused: bool
     """A pause was asked for, by the agent or the guard, and not withdrawn."""
     pausing: bool
@@ -113,6 +114,10 @@ class Rank(Struct, gc=False):
     went_back: str = ""
     """Why it lost work when it was last told to save, if it did."""
     wants_save: bool = False
+    least_share: float = 1.0
+    """The deepest throttle that its job allows."""
+    shared: bool = False
+    """It stands for several tenants, of which a throttle may slow only some."""
 
 
 class LocalCheckpoint(Struct, frozen=True):
@@ -156,9 +161,6 @@ class Runner(Calendar, Protocol):
         """Freeze it, hold it between steps, or leave its pattern running, until `resume`."""
 
     def resume(self) -> None: ...
-
-    def shift(self, shift_s: float) -> None:
-        """Until `resume`, begin its slices this much later. No stall becomes longer by that."""
 
     def set_tenants(self, tenants: Tenants) -> bool:
         """Pause these from now on. False if that could not be noted where it outlives the agent."""

@@ -46,7 +46,10 @@ class LeaderlessFall(Struct):
         return cls(fall_w / 1e6, sum(spans_s), fall_w / 1e6 / max(spans_s))
 
 
-HolderCause = Literal["full_speed", "never_paused", "too_large", "unmeasured", "slow_pause"]
+HolderCause = Literal[
+    "full_speed", "never_paused", "too_large", "unmeasured", "no_throttle", "slow_pause"
+]
+"""The last is only in refusals that were logged before format 7."""
 
 
 class OfferHolder(Struct, frozen=True):
@@ -56,8 +59,6 @@ class OfferHolder(Struct, frozen=True):
     cause: HolderCause
     servers: int
     held_mw: float
-    """About how much more would be on offer if it could be capped and sliced."""
+    """About how much more would be on offer if it could be capped and throttled."""
     needs_ramp_mw_per_s: float | None
-    """The lowest ramp limit under which it could be stopped, if the site's is too low."""
-    needs_slice_gap_mw: float | None = None
-    """The `slice_gap_mw` under which its servers would be sliced, if the site's is too low."""
+    """The lowest ramp limit under which it could be throttled, if the site's is too low."""

@@ -17,11 +17,9 @@ from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import sure_gb_per_s
 from wattlease.control.power.floor_cache import FloorCache
-from wattlease.control.power.floors import Floor
 from wattlease.control.power.parking import Rates
 from wattlease.control.power.rehearsal import once_measured
 from wattlease.control.ramp.book import RampBook
-from wattlease.control.ramp.ripple import gap_claim_w
 from wattlease.control.ramp.swings import free_swings
 from wattlease.control.ramp_limit import fall_pace_w_per_s
 from wattlease.control.scopes import WHOLE_SITE
@@ -31,24 +29,19 @@ from wattlease.control.servers.occupancy import SchedulerReport
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
-from wattlease.model.slices import PERIOD_S
 from wattlease.sizing.replay import JobReplay
 
 NOW = 10_000.0
 """On the leader's clock: long after it took office, so that nothing is still settling."""
 SHOWN_S = 5.0
 """A start or an end is in the leader's readings by then, if it did not wait for the ramp."""
-MEASURED_S = 45.0
-"""A job's stop has been measured by then, if it did not wait for other jobs' turns."""
 QUEUE_S = 900.0
-"""The jobs that have started in this time are taken to be ahead of a new one, in both queues."""
-MEASURING_RAMPS = 8.0
-"""To measure jobs takes about this many times as long as the ramp needs to start them."""
+"""The jobs that have started in this time are taken to be ahead of a new one."""
 AHEAD_S = 15.0
 """An offer leaves room for the jobs that are about to start, so the site is taken as it is then."""
 KEPT_BACK = 0.012
-"""Of an offer. Noise makes measured stops look worse than rated, and a few caps are known to be
-stuck. Simulated leaders offered up to 1% less for that: see journal/what-to-sell.md."""
+"""Of an offer. A few caps and throttles are known to have failed, and simulated leaders offered up
+to 1% less for that: see journal/what-to-sell.md."""
 
 
 class DeclaredReports:
@@ -62,14 +55,14 @@ class DeclaredReports:
         self._table = table = ServerTable(inventory, term=1, now=0.0)
         table.owed_since[:] = NEVER
         always = {"heard": NOW, "term": 1, "sequence": 1, "watched_s": NOW}
-        for name, value in (always | {"speed": -1, "stopped_s": -1}).items():
+        for name, value in (always | {"speed": -1, "throttle_s": -1}).items():
             table.readings[name][:] = value
         table.readings["cap_w"][:] = inventory.peak_w
 
     def agenda(self) -> Agenda:
-        """With nothing promised, and no stop measured."""
+        """With nothing promised, and no throttle measured."""
         view, site = self._view(), self._allocations.inventory.site
-        pace_w_per_s = self._book.sure_w_per_s(free_swings(view, 0.0), gap_claim_w(view))
+        pace_w_per_s = self._book.sure_w_per_s(free_swings(view, 0.0))
         rates = Rates(sure_gb_per_s(site, len(site.stores)), pace_w_per_s)
         return Agenda(FloorCache(view, rates, lambda _: (), lambda: ()), (), (), 0.0)
 
@@ -97,19 +90,17 @@ class PastMoment:
         inventory, self._pace_w_per_s = view.inventory, agenda.floor_cache.climb_w_per_s
         busy_w = view.staying_w - inventory.idle_w
         ramp_s = float(busy_w[age_s < QUEUE_S].sum(dtype=float)) / self._pace_w_per_s
-        measured = age_s > MEASURED_S + MEASURING_RAMPS * ramp_s
-        self._agenda = once_measured(agenda, measured)
+        self._agenda = once_measured(agenda)
         in_baseline = age_s > BASELINE_S + SHOWN_S + ramp_s
         self.power_w = float(view.staying_w.sum(dtype=float))
         self._baseline_w = _least_baseline_w(view, inventory.idle_w + busy_w * in_baseline)
         fading = ~view.has_job & (np.abs(replay.ended_s - moment_s) < SHOWN_S)
         self._fading_w = float((inventory.peak_w - inventory.idle_w)[fading].sum(dtype=float))
-        self._gap_w = _gap_cover_w(self._agenda.floor_cache.floor(WHOLE_SITE, near=True))
         self._reread_s = reread_s(inventory.site.timing, inventory.ratings)
 
     def firm_w(self, deadline_s: float, hold_s: float) -> float:
         drop_w = Admission(self._agenda, self._limit(deadline_s, hold_s)).offer().drop_w
-        doubt_w = self._gap_w + self._fading_w * (deadline_s <= self._reread_s)
+        doubt_w = self._fading_w * (deadline_s <= self._reread_s)
         return max((1 - KEPT_BACK) * drop_w - doubt_w, 0.0)
 
     def lost_server_s(self, drop_w: float, deadline_s: float, hold_s: float) -> dict[str, float]:
@@ -145,18 +136,6 @@ class PastMoment:
     def _limit(self, deadline_s: float, hold_s: float) -> Limit:
         due = NOW + deadline_s
         return Limit("", 0, WHOLE_SITE, 0.0, self._baseline_w, NOW, due, due + hold_s)
-
-
-def _gap_cover_w(floor: Floor) -> float:
-    """A history does not say how the slices lay, so the tallest may have had nothing to even it.
-
-    On a large site that fits in the slack over the target, and costs nothing.
-    """
-    if (ripple := floor.ripple) is None:
-        return 0.0
-    gap_w = float((ripple.pulses.height_w * (1 - ripple.pulses.length_s / PERIOD_S)).max())
-    uneven = replace(ripple, top_w=ripple.top_w + gap_w)
-    return uneven.over_w(floor.mean_w) - ripple.over_w(floor.mean_w)
 
 
 def _least_baseline_w(view: SiteSnapshot, level_w: Floats) -> float:

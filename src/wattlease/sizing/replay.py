@@ -153,7 +153,5 @@ class JobReplay:
         record.team, start_s = part.team or record.team, self._history.start_s[oldest]
         for name in part.servers:
             self._part_on[name], self.started_s[self._site.index_of[name]] = record, start_s
-        first = self._site.index_of[part.servers[0]]
-        record.phase_s = self.allocations.phases.choose(number, spec, first)
         self.allocations.ledger.state.jobs[number] = record
         self.allocations.job_changed(record)

@@ -4,13 +4,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from wattlease.model.slices import PERIOD_S
-from wattlease_lab.checks.findings import CheckTerms, Finding, Gap
+from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
 POWER_BACK_S = 2.0
-FIRST_BEATS_S = 2 * PERIOD_S
-"""No controller hears of a gap in the slices before it shows, so its pulses are excused so long."""
 _SPAN_S = 1 + 1e-9
 """One second, however its ends were rounded."""
 
@@ -25,22 +22,12 @@ def steepest_rise(
     own = terms if site is None else terms.sites[site]
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w(site))
-    for server in {gap.server for gap in own.gaps}:
-        excused_w = np.zeros_like(rise_w)
-        for gap in (gap for gap in own.gaps if gap.server == server):
-            span = slice(*t_s.searchsorted([gap.t_s, excused_until_s(gap)]))
-            excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
-        rise_w -= excused_w
     for fault in record.lines(FaultLine):
         if fault.kind == "crash" and fault.phase == "end" and site in (None, fault.site):
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
             rise_w[booting] -= own.boot_w * len(fault.names)
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
-
-
-def excused_until_s(gap: Gap) -> float:
-    return min(gap.t_s + gap.hidden_s + FIRST_BEATS_S, gap.window_end_s)
 
 
 def _rises_w(t_s: Floats, power_w: Floats) -> Floats:

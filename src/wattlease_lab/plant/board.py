@@ -13,7 +13,6 @@ import msgspec
 from msgspec import Struct
 
 from wattlease.model.jobs import Rehearsal, StopReason
-from wattlease.model.slices import Pattern
 from wattlease_lab.plant.hardware import Shape
 
 FORMAT = b"WLBOARD4"
@@ -49,18 +48,14 @@ LAUNCH_PROGRESS, ACKNOWLEDGED_AT, WATCHDOG, SAVED_PROGRESS = range(4)
 # Readings, as lines from the last step on. Steps write the two sets in turn.
 METER, METER_SLOPE, PROGRESS, SPEED = range(4)
 READINGS = (4, 8)
-# The pattern that a launch leaves for `scan`. The period is 0 if there is none.
-PERIOD, RUN, PHASE = range(12, 15)
-CLOCK_ERROR = 15
-SHIFT = 16
-"""By how much the agent has shifted the pattern's phase."""
-UNSLICED = 17
-"""The share of the job's draw that belongs to tenants that no pause stops."""
-FORMER_SHIFT, SHIFTED_AT = 18, 19
-NOTED_CAP, NOTED_TAPER = 20, 21
-NOTED_TOKEN, NOTED_LEFT = 22, 23
-ASKED_SHARE, THROTTLE_FAIL_RATE = 24, 25
-REALS = 26
+LEAST_SHARE, CLOCK_ERROR = 12, 13
+UNSLOWED = 14
+"""The share of the job's draw that belongs to tenants that no pause or throttle slows."""
+SHARED = 15
+NOTED_CAP, NOTED_TAPER = 16, 17
+NOTED_TOKEN, NOTED_LEFT = 18, 19
+ASKED_SHARE, THROTTLE_FAIL_RATE = 20, 21
+REALS = 22
 
 UP, OFF, BOOTING = range(3)
 
@@ -95,11 +90,12 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     """The time between its safe points; 0 if every moment is one."""
     steps: bool = False
     """It pauses only at a safe point."""
-    pattern: Pattern | None = None
     told: str = ""
     """For an unmodified program: what it does when it is told to save."""
-    unsliceable: bool = False
-    """Its job allows slices, and it was started with none, so its runner refuses to pause it."""
+    freezes: bool = False
+    least_share: float = 1.0
+    shared: bool = False
+    """These three are what its runner tells its agent."""
 
 
 class Ending(Struct, frozen=True):

@@ -7,7 +7,6 @@ from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import Site
-from wattlease.model.slices import Pattern
 
 WORK_VARIABLE = "WATTLEASE_WORK_S"
 """In a job's environment: the progress at which it is done. Without it the job is endless."""
@@ -40,7 +39,7 @@ class Running(Struct, frozen=True):
     spec: JobSpec
     servers: tuple[int, ...]
     progress_s: float
-    pattern: Pattern | None = None
+    stoppable: bool = True
     spread: SpreadPart | None = None
 
 
@@ -93,8 +92,6 @@ class Hardware(Struct, frozen=True):
     tail_s: float = 20.0
     speeds: dict[str, tuple[tuple[float, float], ...]] = {}
     """By workload, where no exponent gives it: pairs of a share of its power and its speed."""
-    slice_overshoot: float = 0.0
-    """In a slice that follows a stop, a server passes its cap and its job's draw by this share."""
     throttle_fail_rate: float = 0.0
     without_throttle: frozenset[str] = frozenset()
     """The server types that ignore every throttle command."""

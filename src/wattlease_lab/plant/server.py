@@ -7,8 +7,8 @@ from random import Random
 from msgspec.structs import replace
 
 from wattlease.model.jobs import JobSpec, StopReason, Tenants
+from wattlease.model.lever import least_share
 from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank, SaveError
-from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 from wattlease_lab.plant import board as at
 from wattlease_lab.plant.ailments import STOP_LAUNCHES, STOP_SAVES
@@ -35,7 +35,7 @@ def launch_of(
     rank: int,
     progress_s: float | None,
     now: float,
-    pattern: Pattern | None,
+    stoppable: bool,
 ) -> SimLaunch:
     """`job` is its number and its id."""
     step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
@@ -53,9 +53,10 @@ def launch_of(
         end_s=_number(spec.env, WORK_VARIABLE, math.inf),
         step_s=step_s,
         steps=spec.pause == "step" and step_s > 0,
-        pattern=pattern,
         told=told if told in at.ANSWERS else "saves",
-        unsliceable=spec.pause == "slice" and pattern is None,
+        freezes=stoppable and spec.pause in ("freeze", "step"),
+        least_share=least_share(spec),
+        shared=spec.tenants is not None,
     )
 
 
@@ -65,16 +66,14 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     words[at.TOKEN][column] = launch.token
     words[at.JOB][column] = launch.job
     words[at.RANK][column] = launch.rank
-    words[at.PAUSABLE][column] = launch.pausable and not launch.unsliceable
+    words[at.PAUSABLE][column] = launch.freezes
     words[at.STEPS][column] = launch.steps
     words[at.SHARD_BYTES][column] = size
     words[at.ANSWER][column], words[at.REHEARSAL][column] = at.ANSWERS.index(launch.told), 0
     words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
-    pattern = launch.pattern or Pattern(0.0, 0.0, 0.0)
-    board.reals[at.PERIOD][column], board.reals[at.RUN][column] = pattern.period_s, pattern.run_s
-    board.reals[at.PHASE][column], board.reals[at.SHIFT][column] = pattern.phase_s, 0.0
-    board.reals[at.UNSLICED][column], board.reals[at.FORMER_SHIFT][column] = 0.0, 0.0
+    board.reals[at.LEAST_SHARE][column] = launch.least_share
+    board.reals[at.SHARED][column], board.reals[at.UNSLOWED][column] = launch.shared, 0.0
 
 
 class PlantServer:
@@ -104,7 +103,7 @@ class PlantServer:
         return self._board.words[at.BOOTS][self._column] + 1
 
     def calendar(self) -> float:
-        """This server's own, in seconds since 1970. Its pattern goes by it."""
+        """This server's own, in seconds since 1970."""
         board = self._board
         return self._clock() + board.calendar_ahead_s[0] + board.reals[at.CLOCK_ERROR][self._column]
 
@@ -210,10 +209,6 @@ class PlantServer:
         else:
             progress_s, ended, held = self._board.reals[at.LAUNCH_PROGRESS][column], 0, 0
         paused = words[at.PAUSE][column] & 1 == 1
-        pattern, reals = self._pattern(), self._board.reals
-        shift_s, former_s, both_s = reals[at.SHIFT][column], reals[at.FORMER_SHIFT][column], 0.0
-        if paused and pattern and shift_s != former_s:
-            both_s = pattern.doubled_for_s(self._clock() - reals[at.SHIFTED_AT][column])
         return Rank(
             words[at.TOKEN][column],
             words[at.JOB][column],
@@ -224,19 +219,10 @@ class PlantServer:
             held,
             progress_s,
             ended - 1 if ended else None,
-            pattern,
             rehearsal=at.REHEARSALS[words[at.REHEARSAL][column]],
-            shift_s=shift_s,
-            former_shift_s=former_s,
-            former_for_s=both_s,
+            least_share=self._board.reals[at.LEAST_SHARE][column],
+            shared=self._board.reals[at.SHARED][column] == 1,
         )
-
-    def _pattern(self) -> Pattern | None:
-        reals, column = self._board.reals, self._column
-        if period_s := reals[at.PERIOD][column]:
-            phase_s = reals[at.PHASE][column] + reals[at.SHIFT][column]
-            return Pattern(period_s, reals[at.RUN][column], phase_s)
-        return None
 
     @property
     def disk_is_full(self) -> bool:
@@ -262,7 +248,7 @@ class PlantServer:
             progress_s = None  # It exits at once, as on a checkpoint that it cannot read.
         job = start.job, start.job_id
         launch = launch_of(
-            spec, job, start.token, start.rank, progress_s, self._clock(), start.pattern
+            spec, job, start.token, start.rank, progress_s, self._clock(), start.stoppable
         )
         if launch.told == "tears":  # Only once, or the job would rightly be given up.
             launch = replace(launch, told="saves")
@@ -287,18 +273,11 @@ class PlantServer:
     def resume(self) -> None:
         if self.paused:
             self._command(at.PAUSE, 0)
-            if self._board.reals[at.SHIFT][self._column]:
-                self.shift(0.0)
-
-    def shift(self, shift_s: float) -> None:
-        reals, column = self._board.reals, self._column
-        reals[at.FORMER_SHIFT][column], reals[at.SHIFT][column] = reals[at.SHIFT][column], shift_s
-        reals[at.SHIFTED_AT][column] = self._clock()
 
     def set_tenants(self, tenants: Tenants) -> bool:
         """Tenants that are left alone draw all of their share. With none, the share is unused."""
         share = tenants.unsliced_share if tenants.left_alone else 0.0
-        self._board.reals[at.UNSLICED][self._column] = share
+        self._board.reals[at.UNSLOWED][self._column] = share
         return True
 
     def save(self, number: int, hold: bool) -> None:

@@ -16,8 +16,8 @@ from wattlease.model.timing import LeaseTime
 class AcknowledgedTerms(ServerTerms):
     def __init__(self, view: SiteSnapshot, outlook: Outlook, at: LeaseTime) -> None:
         self.view, self.outlook, self._is_now = view, outlook, at <= view.now
-        self._levels_w, self.risk = outlook.at(at)
-        self.level_w, self.risks = self._levels_w.values, (self.risk,)
+        self._levels_w, self.risks = outlook.at(at)
+        self.level_w, self.risk = self._levels_w.values, self.risks[0]
 
     def levels_w(self) -> ScopeSums:
         return self._levels_w
@@ -26,19 +26,15 @@ class AcknowledgedTerms(ServerTerms):
         """A cap that may have failed narrows no swing, so this goes by the last proved one."""
         view = self.view
         cap_w = np.maximum(view.envelope.changes.proved_cap_w, view.top_cap_w)
-        return np.maximum(view.draws.swing_w(cap_w, view.top_run), self.outlook.swing_w)
+        return np.maximum(
+            view.draws.swing_w(view.top_cap_w, view.top_run, cap_w), self.outlook.swing_w
+        )
 
     def late_w(self) -> Floats | None:
         return self.outlook.late_w if self._is_now else None
 
-    def ripple_w(self, scope: int) -> float:
-        return self.view.ripple_now_w(scope) if self._is_now else self.view.ripple_w(scope)
-
     def sudden_failure_w(self, scope: int) -> float | None:
         return self.outlook.sudden_failure_w(scope) if self._is_now else None
-
-    def failed_slices_w(self, scope: int) -> float:
-        return self.outlook.failed_slices_w(scope) if self._is_now else 0.0
 
 
 class _Acknowledged:

@@ -109,12 +109,11 @@ class Bound:
     @property
     def high_w(self) -> float:
         """The most at any instant."""
-        taller_w = max(self._terms.failed_slices_w(self._scope) - self.failed_caps_w, 0.0)
-        return self.mean_w + self.meters_w + self.swings_w + self.ripple_w + self.late_w + taller_w
+        return self.mean_w + self.meters_w + self.swings_w + self.late_w
 
     @property
     def mean_w(self) -> float:
-        """The most that its mean over swings and slices can be, if the meters are right."""
+        """The most that its mean over swings can be, if the meters are right."""
         return self.levels_w + self.offset_w + self.cut_off_w + self.failed_caps_w
 
     @property
@@ -153,14 +152,6 @@ class Bound:
         if units is self._terms.view.units and not site.scopes.is_rack(scope):
             return site.swings_w[scope]
         return swing_margin_w(units.sum(site.swing_w * site.scopes.within(scope)))
-
-    @derived
-    def ripple_w(self) -> float:
-        """The servers that are cut off might all have been between slices at the ripple's peak."""
-        terms, gaps_w = self._terms, 0.0
-        if terms.losses is not None and terms.losses.between_slices_w is not None:
-            gaps_w = self._cover_w(terms.losses, terms.losses.between_slices_w) - self.cut_off_w
-        return min(terms.ripple_w(self._scope) + gaps_w, terms.most_ripple_w(self._scope))
 
     @property
     def late_w(self) -> float:

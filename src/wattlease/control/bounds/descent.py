@@ -11,7 +11,7 @@ from wattlease.control.frozen import derived
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.draws import cap_left, failed_cap_chance, stop_left
+from wattlease.model.draws import cap_left, failed_cap_chance, failed_throttle_chance, throttle_left
 
 UNTIMED_CAP_S = 8.5
 """A cap whose type has not been timed counts only with this much time left, which a deadline of
@@ -19,41 +19,42 @@ UNTIMED_CAP_S = 8.5
 
 
 class Outset(NamedTuple):
-    """By server: where it stands when it is given a lower cap, and perhaps told to pause."""
+    """By server: where it stands when it is given a lower order."""
 
     draws: Draws
     level_w: Floats
     """Where it would be with no new order."""
     drop_w: Floats
-    """What the new cap alone takes off that, in the end."""
+    """What the order's cap alone takes off that, in the end."""
     from_cap_w: Floats
     """The highest cap that may be in force."""
-    to_cap_w: Floats
-    pause_s: Floats
-    """How long its job may take to obey an order to pause."""
+    to_w: Floats
+    """The order. A freeze is counted only for the throttle that goes with it."""
+    throttles: Mask
+    """The order tightens its throttle."""
     servers: Ints | None = None
     """The servers that these arrays are for, if not all."""
 
     @classmethod
     def of(
-        cls, view: SiteSnapshot, level_w: Floats, cap_w: Floats, servers: Ints | None = None
+        cls, view: SiteSnapshot, level_w: Floats, to_w: Floats, servers: Ints | None = None
     ) -> "Outset":
         """As the view has them, bound for these levels. The arrays given are for every server."""
         at: Ints | slice = slice(None) if servers is None else servers
         draws = view.draws if servers is None else view.draws[servers]
-        level_w, top_w, cap_w = level_w[at], view.top_w[at], cap_w[at]
-        # One that is already bound to fall, as it pauses, gains nothing sure from a cap.
-        drop_w = excess(top_w - draws.level_w(cap_w, view.top_run[at])) * (level_w >= top_w)
-        from_cap_w, pause_s = view.loosest_cap_w[at], view.allocations.pause_s[at]
-        return cls(draws, level_w, drop_w, from_cap_w, cap_w, pause_s, servers)
+        level_w, top_w, to_w, had_w = level_w[at], view.top_w[at], to_w[at], view.top_cap_w[at]
+        capped_w = draws.under_w(had_w, np.minimum(to_w, had_w), view.top_run[at])
+        # One that is already bound to fall, as it lapses, gains nothing sure from a cap.
+        drop_w = excess(top_w - capped_w) * (level_w >= top_w)
+        throttles = (to_w < np.minimum(had_w, draws.knee_w)) & view.top_run[at]
+        return cls(draws, level_w, drop_w, view.loosest_cap_w[at], to_w, throttles, servers)
 
     @classmethod
-    def unheld(
-        cls, draws: Draws, busy: Mask, peak_w: Floats, cap_w: Floats, pause_s: Floats
-    ) -> "Outset":
+    def unheld(cls, draws: Draws, busy: Mask, peak_w: Floats, to_w: Floats) -> "Outset":
         """With every job at its full draw."""
         full_w = draws.occupied_w(peak_w, busy)
-        return cls(draws, full_w, full_w - draws.occupied_w(cap_w, busy), peak_w, cap_w, pause_s)
+        drop_w = full_w - draws.occupied_w(np.maximum(to_w, draws.knee_w), busy)
+        return cls(draws, full_w, drop_w, peak_w, to_w, busy & (to_w < draws.knee_w))
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,30 +68,61 @@ class Descent:
 
     @derived
     def capped_w(self) -> Floats:
-        """If it is only capped."""
+        """By the order's cap alone."""
         return self.after_cap_w(self.outset.level_w, self.outset.drop_w)
 
     @derived
-    def paused_w(self) -> Floats:
-        """If it is paused too. The stop is quick, but what it leaves falls only as the cap does."""
-        outset, draws = self.outset, self.outset.draws
-        stopped_w = self.after_cap_w(draws.stopped_w(outset.from_cap_w), self._stopped_drop_w)
-        elapsed_s = self.left_s - self.reach_s - outset.pause_s - draws.stop.lag_s
-        return stopped_w + (draws.high_w - stopped_w) * stop_left(self.inventory.ratings, elapsed_s)
+    def reached_w(self) -> Floats:
+        """By all of the order."""
+        if not self.outset.throttles.any():
+            return self.capped_w
+        return select(self.throttled, self._throttled_w, self.capped_w)
 
     @derived
-    def pause_helps(self) -> Mask:
-        return (self.paused_w < self.capped_w) & ~self.outset.draws.blind
+    def throttled(self) -> Mask:
+        """Its throttle gives more by then than its cap would."""
+        if not (throttles := self.outset.throttles).any():
+            return throttles
+        return throttles & (self._throttled_w < self.capped_w) & ~self.outset.draws.blind
 
-    def reached_w(self, paused: Mask) -> Floats:
-        return select(paused, self.paused_w, self.capped_w)
+    @derived
+    def risks(self) -> tuple[CapRisk, ...]:
+        """Of the new caps, and of the new throttles. Under a throttle a cap has less to take."""
+        elapsed_s, throttled = self.left_s - self.reach_s, self.throttled
+        if not throttled.any():
+            return (self._risk(self.outset.drop_w, elapsed_s),)
+        drop_w = select(throttled, self._before_cap_w - self._settled_w, self.outset.drop_w)
+        ignored_w = excess(self.capped_w - self._obeyed_w) * throttled
+        extra_w, chance = self.everywhere(ignored_w), self.everywhere(self._ignored)
+        return self._risk(drop_w, elapsed_s), CapRisk(self.inventory.scopes, extra_w, chance)
 
-    def risk(self, paused: Mask | None = None) -> CapRisk:
-        """Of the new caps. Under a paused job a cap has only its slices to hold down."""
-        drop_w = self.outset.drop_w
-        if paused is not None:
-            drop_w = select(paused, self._stopped_drop_w, drop_w)
-        return self._risk(drop_w, self.left_s - self.reach_s)
+    @derived
+    def _before_cap_w(self) -> Floats:
+        return self.outset.draws.under_w(self.outset.to_w, self.outset.from_cap_w)
+
+    @derived
+    def _settled_w(self) -> Floats:
+        return self.outset.draws.running_w(self.outset.to_w)
+
+    @derived
+    def _obeyed_w(self) -> Floats:
+        """If its throttle takes. A dip gives at once a part of what the cap has yet to give."""
+        outset, ratings, before_w = self.outset, self.inventory.ratings, self._before_cap_w
+        elapsed_s, draws = self.left_s - self.reach_s, outset.draws
+        dip_w = before_w - draws.bitten_w(outset.to_w, outset.from_cap_w, outset.throttles)
+        level_w = self.after_cap_w(before_w, before_w - self._settled_w)
+        level_w = level_w - dip_w * float(cap_left(ratings, elapsed_s))
+        left = throttle_left(ratings, elapsed_s - draws.lag_s)
+        return level_w + excess(draws.running_w(outset.from_cap_w) - level_w) * left
+
+    @derived
+    def _ignored(self) -> Floats:
+        elapsed_s = self.left_s - self.reach_s - self.outset.draws.lag_s
+        return failed_throttle_chance(self.inventory.ratings, elapsed_s)
+
+    @derived
+    def _throttled_w(self) -> Floats:
+        return self._obeyed_w + excess(self.capped_w - self._obeyed_w) * self._ignored
 
     def after_cap_w(self, from_w: Floats, drop_w: Floats) -> Floats:
         """Where a figure has got to, from which the new cap takes `drop_w` in the end."""
@@ -117,11 +149,6 @@ class Descent:
         everywhere = np.zeros(self.inventory.count, np.float32)
         everywhere[self.outset.servers] = values
         return everywhere
-
-    @derived
-    def _stopped_drop_w(self) -> Floats:
-        outset, stopped_w = self.outset, self.outset.draws.stopped_w
-        return excess(stopped_w(outset.from_cap_w) - stopped_w(outset.to_cap_w))
 
     def _given(self, elapsed_s: float) -> float:
         """The share of a cap's drop that is expected by then, less the rated failures."""

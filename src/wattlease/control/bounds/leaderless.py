@@ -13,7 +13,7 @@ from wattlease.model.timing import LeaseTime
 
 
 class LowestCaps:
-    """Every job gets its lowest cap, from its full draw, and none is paused."""
+    """Every job gets its lowest cap, from its full draw, and none is throttled."""
 
     def terms(self, view: SiteSnapshot, at: LeaseTime) -> "LowestCapsTerms":
         return LowestCapsTerms(view, at - view.now)
@@ -21,11 +21,11 @@ class LowestCaps:
 
 class LowestCapsTerms(ServerTerms):
     def __init__(self, view: SiteSnapshot, left_s: float) -> None:
-        inventory, pause_s = view.inventory, view.allocations.pause_s
+        inventory = view.inventory
         self.view, self._busy = view, view.has_job | view.running
-        outset = Outset.unheld(view.draws, self._busy, inventory.peak_w, view.least_cap_w, pause_s)
+        outset = Outset.unheld(view.draws, self._busy, inventory.peak_w, view.least_cap_w)
         self.descent = Descent(inventory, outset, left_s, inventory.site.timing.reach_s)
-        self.level_w, self.risks = self.descent.capped_w, (self.descent.risk(),)
+        self.level_w, self.risks = self.descent.capped_w, self.descent.risks
         self.losses = Losses(outset.level_w - self.level_w)
 
     def swing_w(self) -> Floats:

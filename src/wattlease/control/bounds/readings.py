@@ -5,13 +5,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import ACKNOWLEDGED, confirmed
 from wattlease.control.bounds.allowances import meter_deviation
 from wattlease.control.bounds.bound import Bound, bound
 from wattlease.control.bounds.terms import ServerTerms
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import DIPPING
 from wattlease.model.timing import LeaseTime
 
 FRESH_RENEWALS = 1.5
@@ -29,19 +30,18 @@ class Witnessed(NamedTuple):
 
 
 def witnessed(view: SiteSnapshot, limited: Collection[int], racks: Sequence[int] = ()) -> Witnessed:
-    """Jobs are sliced only for a limit, so only the `limited` scopes allow for a ripple.
+    """In the `limited` scopes, the orders may bound the power more closely than the readings do.
 
     With `racks`, it is of those and not of the halls and the site.
     """
-    read, ordered = bound(view, AsRead(limited), view.now), confirmed(view, view.now)
+    read, ordered = bound(view, AS_READ, view.now), confirmed(view, view.now)
     rows = []
     for scope in racks or (*range(view.inventory.halls), WHOLE_SITE):
         its = read[scope]
         high_w = its.high_w
         if scope in limited:
             # What the orders allow stands, unless the readings show more than their noise explains.
-            shown_w = its.levels_w + max(its.ripple_w - its.meters_w, 0.0)
-            high_w = max(_by_orders_w(view, ordered[scope], scope, high_w), shown_w)
+            high_w = max(_by_orders_w(view, ordered[scope], scope, high_w), its.levels_w)
         rows.append((its.low_w, its.likely_w, high_w))
     return Witnessed(*np.array(rows).T)
 
@@ -49,7 +49,7 @@ def witnessed(view: SiteSnapshot, limited: Collection[int], racks: Sequence[int]
 def _by_orders_w(view: SiteSnapshot, ordered: Bound, scope: int, read_w: float) -> float:
     """The most that orders allow the scope's servers, or `read_w` if that is less."""
     rest_w = view.overhead_w * (scope == WHOLE_SITE)
-    if read_w <= ordered.mean_w + ordered.ripple_w - rest_w:
+    if read_w <= ordered.mean_w - rest_w:
         return read_w  # So the other allowances need not be worked out.
     return min(ordered.high_w - rest_w, read_w)
 
@@ -75,28 +75,30 @@ def _known(view: SiteSnapshot) -> Mask:
     return freshly_heard(view) | view.off | view.allocations.asleep
 
 
-class AsRead(NamedTuple):
+class _AsRead:
     """The acknowledged orders, but that a steady server counts at its fresh reading."""
-
-    limited: Collection[int]
 
     def terms(self, view: SiteSnapshot, at: LeaseTime) -> "ReadTerms":
         if at != view.now:
             raise ValueError("readings bound only the moment of their view")
-        return ReadTerms(view, self.limited)
+        return ReadTerms(view)
+
+
+AS_READ = _AsRead()
 
 
 class ReadTerms(ServerTerms):
-    def __init__(self, view: SiteSnapshot, limited: Collection[int]) -> None:
+    def __init__(self, view: SiteSnapshot) -> None:
         envelope = view.envelope
-        self.view, self._limited, self._fresh = view, limited, freshly_heard(view)
+        self.view, self._fresh = view, freshly_heard(view)
         self._acknowledged = ACKNOWLEDGED.terms(view, view.now)
         self._read = envelope.metered & self._fresh
         self._read &= ~envelope.standing.rising & ~envelope.changes.frozen
+        self._read &= ~envelope.standing.flagged(DIPPING)
         self._low_w, self.level_w = envelope.mean_w.copy(), envelope.mean_w.copy()
         if len(unread := np.flatnonzero(~self._read)):
             self._low_w[unread], self.level_w[unread] = self._unread_w(unread)
-            self.risks = (self._acknowledged.risk.among(~self._read),)
+            self.risks = tuple(each.among(~self._read) for each in self._acknowledged.risks)
 
     def low_w(self) -> Floats:
         return self._low_w
@@ -112,30 +114,12 @@ class ReadTerms(ServerTerms):
         """One reading can prove a miss, but `kept` takes many, whose noise averages out."""
         envelope, ratings = self.view.envelope, self.view.ratings
         squares = (envelope.mean_w * self._read) ** 2
-        misplaced: Floats | float = 0.0
-        if (slicing := self._read & ~envelope.top_run & envelope.draws.sliced).any():
-            # A wrong idea of where a reading lies in its pattern is noise that shows its own size.
-            misplaced = ((envelope.mean_w - envelope.top_w) * slicing) ** 2
         one, many = meter_deviation(ratings, 1), meter_deviation(ratings)
-        return squares * one**2 + misplaced, squares * many**2 + misplaced
+        return squares * one**2, squares * many**2
 
     def offset_w(self, scope: int) -> float:
         """Readings include their own errors, and the site meter is a witness of its own."""
         return 0.0
-
-    def ripple_w(self, scope: int) -> float:
-        """Slices that are only beginning already count as running, which leaves them no peak."""
-        if scope not in self._limited:
-            return 0.0
-        view, envelope, ripple_w = self.view, self.view.envelope, self._acknowledged.ripple_w(scope)
-        if not (beginning := envelope.newly_sliced & ~view.silent).any():
-            return ripple_w
-        draws, cap_w = envelope.draws, np.maximum(envelope.changes.proved_cap_w, envelope.top_cap_w)
-        top_w = np.minimum(draws.high_w, np.where(draws.capless, NEVER, cap_w))
-        above_w = np.maximum(top_w * (1 + draws.overshoot) - self.level_w, 0) * beginning
-        others_w = view.ripple_under_w(envelope.top_run | beginning, scope)
-        others_w = others_w + view.former_slices_w(scope)
-        return min(ripple_w, float(others_w.max()) + view.inventory.total(above_w, scope))
 
     def sudden_failure_w(self, scope: int) -> float | None:
         """Nothing can make up for a cap that has already failed, so they count in whole servers."""
@@ -157,6 +141,9 @@ class ReadTerms(ServerTerms):
         # One that has been told to power off does so at any moment, and cannot report that.
         lit &= ~view.allocations.asleep[servers] | view.allocations.waking[servers]
         rest_w = np.where(lit, idle_w, off_w)
+        # A throttle takes a share of whatever the job wants, and a dip takes more.
+        order_w = np.minimum(standing.cap_w[servers], view.cap_w[servers])
+        runs &= order_w >= inventory.knee_w[servers]
         least_w = np.where(runs, np.minimum(draw_w, standing.cap_w[servers]), rest_w)
         return np.minimum(least_w, most_w), most_w
 

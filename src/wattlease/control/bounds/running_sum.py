@@ -34,7 +34,7 @@ from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
-TROUBLE = leases.OVER_CAP | leases.STUCK | leases.BLIND | leases.CLOCK_DOUBT
+TROUBLE = leases.OVER_CAP | leases.STUCK | leases.BLIND | leases.NO_THROTTLE | leases.OVER_THROTTLE
 _LEVEL, _PLAIN, _VARIANCE, _HOPED = range(4)
 """The rows of a set of terms. The second and third make the cover for failed caps."""
 
@@ -51,8 +51,6 @@ class RunningSum:
         self._inside = np.broadcast_to(view.inventory.within(scope), view.inventory.count)
         self._before, self._after = _terms(view, at), _terms(self.obeyed, at)
         self._allow_for_early_answers()
-        if len(overdue := np.flatnonzero(self._owing & view.silent)):
-            self._before[_LEVEL, overdue] += _gaps_w(self.obeyed, overdue)
         self._terms = self._before * self._inside
         self._totals = self._terms.sum(axis=1, dtype=float)
         self._offset_w = max(view.offset_w(scope), self.obeyed.offset_w(scope))
@@ -77,11 +75,6 @@ class RunningSum:
         totals = self._totals + self._lapses
         cover_w = chance_cover_w(totals[_PLAIN], max(totals[_VARIANCE], 0.0))
         return float(totals[_LEVEL] + cover_w)
-
-    @property
-    def gaps_w(self) -> float:
-        """How much higher the ripple may be without the slices of those that were given up on."""
-        return float(_gaps_w(self.obeyed, self.given_up).sum()) if len(self.given_up) else 0.0
 
     @property
     def hoped_w(self) -> float:
@@ -118,9 +111,7 @@ class RunningSum:
         view, from_w = self._view, self._before[_LEVEL]
         to_w = np.maximum(view.envelope.leaseless_w, self._after[_LEVEL])
         caps_w = view.top_cap_w, view.inventory.safe_cap_w
-        outset = Outset(
-            view.draws, from_w, excess(from_w - to_w), *caps_w, view.allocations.pause_s
-        )
+        outset = Outset(view.draws, from_w, excess(from_w - to_w), *caps_w, np.zeros_like(view.run))
         descent = Descent(view.inventory, outset, self.at - view.now, 0.0)
         if not descent.lapses_count:
             return None
@@ -141,7 +132,8 @@ class RunningSum:
             return
         cap_w = changes.falling_cap_w(at, view.envelope.standing.heard[at]).astype(np.float32)
         was_w, top_w = obeyed.envelope.changes.was_w[at], obeyed.top_w[at]
-        higher_w = excess(view.draws[at].level_w(cap_w, view.running[at]) - was_w)
+        order_w = view.envelope.standing.cap_w[at]
+        higher_w = excess(view.draws[at].under_w(order_w, cap_w, view.running[at]) - was_w)
         left = (self._after[_LEVEL, at] - top_w) / np.maximum(was_w - top_w, 1)
         self._after[_LEVEL, at] += higher_w * left.clip(0, 1)
 
@@ -197,22 +189,17 @@ class RunningSum:
     def _hoped_w(self, servers: Ints, level_w: Floats, early_s: Floats) -> Floats:
         """One that obeyed earlier than its term allows for has fallen further."""
         ratings, settled_w = self._view.ratings, self.obeyed.top_w[servers]
-        runs = self.obeyed.run[servers]
-        fall_s = np.where(runs, ratings.cap_settle_s, ratings.pause_settle_s).clip(1e-3)
+        capped = ~self.obeyed.throttled[servers]
+        fall_s = np.where(capped, ratings.cap_settle_s, ratings.pause_settle_s).clip(1e-3)
         further_w = (self._view.top_w[servers] - settled_w) * early_s / fall_s
         return np.minimum(level_w, np.maximum(level_w - further_w, settled_w))
 
 
 def _terms(view: SiteSnapshot, at: LeaseTime) -> Floats:
     terms = ACKNOWLEDGED.terms(view, at)
-    rows = terms.level_w, terms.risk.beyond_w.values, terms.risk.variance.values, terms.level_w
+    plain_w = sum(risk.beyond_w.values for risk in terms.risks)
+    rows = terms.level_w, plain_w, sum(risk.variance.values for risk in terms.risks), terms.level_w
     return np.array(rows, np.float32)
-
-
-def _gaps_w(obeyed: SiteSnapshot, servers: Ints) -> Floats:
-    """The ripple of `obeyed` counts on these servers' slices. Until they answer, they owe that."""
-    draws, cap_w = obeyed.draws[servers], obeyed.inventory.peak_w[servers]
-    return (draws.stopped_w(cap_w) - draws.trough_w(cap_w)) * (draws.sliced & ~obeyed.run[servers])
 
 
 def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stopped: bool) -> Mask:
@@ -220,6 +207,6 @@ def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stop
     readings, motion = view.envelope.server_table.readings, leases.RUN | leases.PAUSING
     flags, expected = report["flags"] & motion, readings["flags"][servers] & motion
     alike = (flags == expected) | (flags & expected & leases.PAUSING != 0)
-    if or_stopped:
-        alike |= flags == 0
+    if or_stopped:  # A promise counts only the throttle of a pause, which need not wait for a step.
+        alike |= (flags == 0) | (flags & leases.PAUSING != 0)
     return np.logical_and(alike, report["cap_w"] == readings["cap_w"][servers])

@@ -8,18 +8,14 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
-from wattlease.control.bounds.allowances import SIGMAS
-from wattlease.control.servers.inventory import Inventory
 
 TALLIES_APART_S = 1.0
 """Relays tally twice a second, so across a longer gap something is missing."""
 FRESH_ERROR = 0.03
 """A tally's readings are of mixed ages, so they prove this share less than their sum."""
 
-SLICE_SIGMAS = 2.0
-"""A tally adds up sliced servers' instants. Every sample of an outage must pass, so few will do."""
 AGREEING = 1.25
-"""Two relays' sums of sliced servers differ by less than this factor."""
+"""Two relays' sums of the same servers differ by less than this factor."""
 
 
 class Told(NamedTuple):
@@ -29,8 +25,6 @@ class Told(NamedTuple):
     power_w: Floats
     fresh_w: Floats
     high_w: Floats
-    paused_w: Floats = np.zeros(0)
-    paused_servers: Floats = np.zeros(0)
 
 
 def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
@@ -40,20 +34,13 @@ def proved_w(times: Floats, at: Floats, fresh_w: Floats) -> Floats:
     return least_w
 
 
-def proved_by_any_w(times: Floats, series: list[Told], variance: Floats) -> tuple[Floats, Floats]:
-    """The most that either relay proves of a part's power, and the variance that slices add to it.
-
-    `variance` has each of its servers', if sliced. A tally says only how many were paused,
-    so they count as those that vary most. A server that runs has no slices.
-    """
-    worst = np.append(0.0, np.sort(variance)[::-1].cumsum())
-    least_w, paused = np.zeros((2, len(times)))
+def proved_by_any_w(times: Floats, series: list[Told]) -> Floats:
+    """The most that either relay proves of a part's power."""
+    least_w = np.zeros(len(times))
     for told in series:
-        before, after, _ = _neighbours(times, told.at)
         within = (told.at[0] <= times) & (times <= told.at[-1])
         least_w = np.maximum(least_w, proved_w(times, told.at, told.fresh_w) * within)
-        paused = np.maximum(paused, told.paused_servers[[before, after]].max(axis=0) * within)
-    return least_w, worst[paused.astype(int).clip(0, len(variance))]
+    return least_w
 
 
 def bounded_w(times: Floats, series: list[Told]) -> Floats:
@@ -67,18 +54,6 @@ def bounded_w(times: Floats, series: list[Told]) -> Floats:
     best_w = bounds_w.min(axis=0)
     mean_w: Floats = np.where(bounds_w <= best_w * AGREEING, bounds_w, best_w).mean(axis=0)
     return mean_w
-
-
-def slice_variance(inventory: Inventory, duty: Floats) -> Floats:
-    """By server: that of one reading about its mean, while it is sliced."""
-    height_w = inventory.safe_cap_w - inventory.idle_w
-    return height_w * height_w * duty * (1 - duty)
-
-
-def slice_margins_w(inventory: Inventory, duty: Floats) -> tuple[Floats, Floats]:
-    """By scope: how far sliced servers' instants can put the truth under a tally, and over it."""
-    deviation_w = np.sqrt(inventory.by_scope(slice_variance(inventory, duty)))
-    return SIGMAS * deviation_w, SLICE_SIGMAS * deviation_w
 
 
 def _neighbours(times: Floats, at: Floats) -> tuple[Ints, Ints, Mask]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Mask
+from wattlease.control.arrays import Floats, Mask
 from wattlease.control.bounds.allowances import meter_deviation
 from wattlease.control.bounds.failed_caps import CapRisk
 from wattlease.control.bounds.sums import ScopeSums
@@ -17,8 +17,6 @@ class Losses(NamedTuple):
     """By server: how much more it draws if it is cut off, and so never gets its order."""
 
     mean_w: Floats
-    between_slices_w: Floats | None = None
-    """The same at the moment when it would have been between two slices. None with no slices."""
     off: Mask | None = None
     """Its loss is a boot, which a person can cause with no fault at all."""
 
@@ -31,9 +29,9 @@ class ServerTerms(ABC):
 
     view: SiteSnapshot
     level_w: Floats
-    """The most that its mean over a swing or a slice can be, if its order arrives."""
+    """The most that its mean over a swing can be, if its order arrives."""
     risks: tuple[CapRisk, ...] = ()
-    """The caps that may fail. `level_w` includes their expected share."""
+    """The caps and throttles that may fail. `level_w` includes their expected share."""
     losses: Losses | None = None
     """None if every order has been acknowledged."""
 
@@ -58,7 +56,7 @@ class ServerTerms(ABC):
         """How far its job's swing can take it over its level."""
 
     def late_w(self) -> Floats | None:
-        """What it can draw over its level for a moment, while a new cap or slice takes hold."""
+        """What it can draw over its level for a moment, while a new cap takes hold."""
         return None
 
     def meter_variances(self) -> tuple[Floats, Floats]:
@@ -70,18 +68,6 @@ class ServerTerms(ABC):
         """What meters have shown a scope to draw beyond its servers' levels."""
         return self.view.offset_w(scope)
 
-    def ripple_w(self, scope: int) -> float:
-        """How far slices take a scope over its mean, if every order arrives."""
-        return 0.0
-
-    def most_ripple_w(self, scope: int) -> float:
-        """The same with any servers cut off."""
-        return NEVER
-
     def sudden_failure_w(self, scope: int) -> float | None:
         """What one failed cap can add, if no time is left to make up for it. Otherwise None."""
         return None
-
-    def failed_slices_w(self, scope: int) -> float:
-        """What failed caps can add at an instant, since slices are then taller than their mean."""
-        return 0.0

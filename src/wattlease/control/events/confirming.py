@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.bounds.running_sum import RunningSum
-from wattlease.control.events.answers import Events, confirming_levels
+from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
-from wattlease.control.plan.levels import Levels
+from wattlease.control.plan.levels import Levels, levels
 from wattlease.control.servers.foresight import LastLook
 from wattlease.control.servers.observer import Observer
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -83,13 +83,13 @@ class Confirmer:
         if (grounds := (last.view, last.table.table_number, limits)) != self._grounds:
             self._grounds, self._awaited = grounds, [self._begin(last, x) for x in limits]
         self.confirmed_by, worth_a_look = (now, []), False
-        for limit, total, levels in self._awaited:
-            most_w = levels.ceiling_w
+        for limit, total, its in self._awaited:
+            most_w = its.ceiling_w
             if total.take_news():
                 self._lowered_at = now
             if self._is_large and total.mean_w > most_w:
                 total.give_up_on_the_rest(now)
-            if total.mean_w <= most_w and total.mean_w + total.gaps_w <= max(levels.top_w, most_w):
+            if total.mean_w <= most_w:
                 self.confirmed_by[1].append(total)
                 self._events.confirm(limit, now)
             elif total.hoped_w <= most_w and self._lowered_at > self._looked_at:
@@ -101,7 +101,7 @@ class Confirmer:
     def _begin(self, last: LastLook, limit: Limit) -> _Awaited:
         """It counts orders that are obeyed before the next round, if a stop is then in time."""
         view = last.view
-        in_time_s = limit.due - view.ratings.pause_settle_s - view.now
+        in_time_s = limit.due - view.now - view.inventory.throttle_s(limit.due - view.now)
         horizon_s = max(min(self._round_s, in_time_s), LEAST_HORIZON_S)
         total = self.sum_type(last, limit.scope, limit.due, view.now + horizon_s)
-        return _Awaited(limit, total, confirming_levels(limit, total.obeyed))
+        return _Awaited(limit, total, levels(limit, total.obeyed))

@@ -44,7 +44,8 @@ class LadderOrders:
             return False
         pause, cap = ((rungs > 0) & (rungs <= climb.rung)).T
         run = view.run & ~(pause & view.allocations.pausable)
-        cap_w = np.where(cap, np.minimum(view.cap_w, view.least_cap_w), view.cap_w)
+        cap_w = np.where(pause, view.floor_w, np.where(cap, view.least_cap_w, view.cap_w))
+        cap_w = np.minimum(cap_w, view.cap_w)
         servers = np.flatnonzero(view.controlled & ((run != view.run) | (cap_w < view.cap_w)))
         self._server_table.order(servers, cap_w[servers], run[servers], view.now)
         return bool(len(servers))

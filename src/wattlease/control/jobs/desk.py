@@ -32,9 +32,9 @@ class JobDesk:
         agendas: AgendaSource,
         history: History,
         seen: Callable[[], tuple[SiteSnapshot, Floats]],
-        probed: Callable[[LeaseTime], Mask],
+        probed: Callable[[], Mask],
     ) -> None:
-        """`seen` gives the view and each job's speed, and `probed` what probes pause."""
+        """`seen` gives the view and each job's speed, and `probed` what probes slow."""
         inventory, ledger, allocations = term.inventory, term.ledger, term.allocations
         decisions, clock, rng, now = term.decisions, term.clock, term.rng, term.since
         commitments, copies, ramp = agendas.commitments, agendas.copy_manager, agendas.ramp

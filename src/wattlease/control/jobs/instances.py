@@ -15,7 +15,6 @@ from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
 from wattlease.control.jobs.failures import Failures
 from wattlease.control.outbox import Outbox
-from wattlease.control.power.load import SLIP_S
 from wattlease.control.ramp.claims import Cause
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
@@ -23,13 +22,12 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.traits import has_slices
+from wattlease.control.servers.traits import is_too_large_to_pulse, is_too_large_to_stop
 from wattlease.ledger.entries import JobStopped, JobStopping, RankFinished, ServersFreed
 from wattlease.ledger.job_book import DONE_RANKS_FROM_FORMAT
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
-from wattlease.model.slices import pattern_of
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -37,7 +35,7 @@ from wattlease.replication.clock import CalendarClock
 ASK_AGAIN_S = 0.5
 LARGE_PART, OTHER_PARTS_S = 128, 3.0
 """Another scheduler's job of this many servers may be one part of a larger job. It is adopted only
-once the rest have had this long to be registered, since the whole decides whether it has slices."""
+once the rest have had this long to be registered, since the whole decides how it may be slowed."""
 CANCEL_GRACE_S = 10.0
 """From SIGTERM to SIGKILL, as `docker stop` allows."""
 
@@ -148,23 +146,15 @@ class InstanceReconciler:
         self._free(job, set(self.allocations.servers_of[job.number]) - proof.missing)
 
     def _awaits_turn(self, job: JobRecord, proof: Proof, now: LeaseTime) -> bool:
-        """Slices that end together leave a gap, so the leader's own stops go in an even order.
-
-        A cancel also waits for room under a limit on a minute's fall, until its time limit.
-        """
+        """A cancel waits for room under a limit on a minute's fall, until its time limit."""
         servers = self.allocations.servers_of[job.number]
         if job.why != "done" or job.spec.external or proof.asked_at > LONG_AGO:
             return False
         # A booking may be counting on a time limit, or on these servers being switched off.
-        overdue = job.then != "cancelled" and now > proof.since + SLIP_S / 2
-        if overdue or self._owed[servers].any():
-            return False
         has_time = self.clock.seconds(now) < self.allocations.ends_s[servers[0]]
-        may_wait = job.then == "cancelled" and has_time
+        may_wait = job.then == "cancelled" and has_time and not self._owed[servers].any()
         proof.awaits_room = may_wait and not self.ramp.book.lets_go(servers)
-        if proof.awaits_room:
-            return True
-        return self.ramp.slices.holds_stop(servers, job.token, job.spec.pause == "slice")
+        return proof.awaits_room
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)
@@ -283,11 +273,10 @@ class InstanceReconciler:
                 return None
         hosts = tuple(site.servers[each].host for each in servers) if job.spec.command else ()
         place = session, job.token, job.number, job.id, job.spec, rank, hosts
-        then = self.allocations.began_under(job)
-        pattern = pattern_of(job.spec, job.phase_s, then.ratings)
-        start = Start(*place, pattern=pattern, rehearsal=job.rehearsal, secret=job.secret)
-        if pattern and not has_slices(self.allocations.parts_of(job.spec), then):
-            start = replace(start, pattern=None, sliceable=False)
+        parts = self.allocations.parts_of(job.spec)
+        start = Start(*place, rehearsal=job.rehearsal, secret=job.secret)
+        start = replace(start, sliceable=not is_too_large_to_pulse(parts, site))
+        start = replace(start, stoppable=not is_too_large_to_stop(parts, site))
         start = replace(start, owner=JobOwner(job.submitted_by, job.team))
         start = replace(start, done=rank in job.done_ranks)
         if (saved := job.checkpoint) is None:

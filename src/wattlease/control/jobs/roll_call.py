@@ -24,7 +24,6 @@ from wattlease.ledger import entries
 from wattlease.ledger.records import JobRecord
 from wattlease.model import packing
 from wattlease.model.access import TokenChanges
-from wattlease.model.job_terms import SliceTerms
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import Phase
 from wattlease.model.site import Site
@@ -258,9 +257,8 @@ class RollCaller:
             self._misfit = True
         elif spec and (whole or no_more_ranks) and not self.allocations.asleep[servers].any():
             names = tuple(self._inventory.names[server] for server in servers)
-            terms = SliceTerms.giving(spec, reply.run_s)
             done = tuple(rank for rank in sorted(ranks) if self._described[ranks[rank]].done)
-            place = reply.token, names, reply.phase_s, reply.owner, terms
+            place = reply.token, names, 0.0, reply.owner, None
             began = done, reply.began_with, reply.rehearsal == "failed"
             self.decisions.decide(
                 reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place, *began)

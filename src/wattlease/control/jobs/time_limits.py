@@ -190,7 +190,7 @@ def _least_smoothed_speed(snapshot: SiteSnapshot) -> Floats:
 
 
 def _held(snapshot: SiteSnapshot, holding: Mask, most_w: Floats) -> Mask:
-    """By job: whether any server of its may be capped, paused, sliced, held or not yet going.
+    """By job: whether any server of its may be capped, throttled, paused, held or not yet going.
 
     A cap of `most_w` does not count.
     """

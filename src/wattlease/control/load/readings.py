@@ -81,7 +81,9 @@ def after_readings(
     # One that is right at its cap, or has never been let run, wants more than it has shown.
     at_cap = snapshot.estimate_w > (1 - NOISE) * snapshot.cap_w
     stifled = outgrown & at_cap
-    stifled |= (load_w == 0) & snapshot.staying & snapshot.current & ~snapshot.run
+    held_back = ~snapshot.run | snapshot.throttled
+    stifled |= (load_w == 0) & snapshot.staying & snapshot.current & held_back
+    stifled |= at_work & ~table.read & snapshot.throttled
     stifled |= at_work & ~free & ~table.read & _guessed_at_its_cap(snapshot, load_w)
     if len(at := np.flatnonzero(stifled & ~stray)):
         load_w[at] = np.maximum(load_w[at], _usual_w(table, snapshot, at))
@@ -144,6 +146,7 @@ def _unrestrained(table: LoadTable, snapshot: SiteSnapshot, at_work: Mask) -> Ma
     known_w = (snapshot.inventory.idle_w + table.load_w) * (1 - FIGURE_NOISE) * table.read
     wanted_w = between(known_w, snapshot.free_high_w, snapshot.most_cap_w)
     loose = (cap_w + 1 > wanted_w) | (snapshot.estimate_w < UNDER_CAP * cap_w)
+    loose &= cap_w + 1 > snapshot.inventory.knee_w
     loose[snapshot.smoothed.servers[~snapshot.smoothed.found]] = False  # It is being scouted.
     return snapshot.units.servers(snapshot.units.tally(~(at_work & loose)) == 0)
 
@@ -155,13 +158,13 @@ def _guessed_at_its_cap(snapshot: SiteSnapshot, load_w: Floats) -> Mask:
 
 
 def _at_an_old_cap(table: LoadTable, snapshot: SiteSnapshot) -> Mask:
-    """Those that may lately have been raised, and have not moved from where a cap held them."""
+    """Those that may lately have been raised, and have not moved from where an order held them."""
     changed_at = np.maximum(snapshot.changed_at, snapshot.envelope.server_table.since)
     if not (lately := table.read & (changed_at > snapshot.now - REPEATED_S)).any():
         return lately
     reading_w, lowest_w = snapshot.estimate_w, snapshot.inventory.min_cap_w
     unmoved = (np.abs(reading_w - x) < NOISE * x for x in (table.restrained_w, lowest_w))
-    return lately & np.logical_or(*unmoved) & (reading_w > (1 - NOISE) * lowest_w)
+    return lately & np.logical_or(*unmoved)
 
 
 def _interval_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:

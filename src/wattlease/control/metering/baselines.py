@@ -59,7 +59,7 @@ class Baselines:
             mean = (spans := self.history.free[scope]).mean(before_s)
             under_w, over_w = (mean.under_w, mean.over_w) if mean else (0.0, 0.0)
             if mean:
-                blur_w = mean.blur_w + spans.lag_doubt_w(before_s)
+                blur_w = spans.lag_doubt_w(before_s)
                 blur_w *= blur_w > STEADY * mean.power_w
             # A new leader can answer before its first reading, which would show a gap until then.
             unread_s = min(before_s, snapshot.calendar_s) - self.history.last_s - UNWATCHED_S

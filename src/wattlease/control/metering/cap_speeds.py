@@ -178,13 +178,14 @@ class CapSpeeds:
         self._due[new] = self._heeded[new] & (server_table.cap_w[new] <= cap_w[new] + 1)
         # A raise that a server reports just as its probe begins is no answer to the probe.
         self._due[new] &= cap_w[new] < changes.from_w[new]
+        self._due[new] &= changes.capped_at[new] == changes.at[new]
         self._changed_at, self._heeded = changes.at.copy(), snapshot.responsive & snapshot.running
         self._noted[new] = self._noted_early[new] = False
         self._falls[:, new] = changes.at[new], changes.from_w[new], cap_w[new]
         np.copyto(self._free_w, server_table.readings["draw_w"], where=~probed)
         at_work = probed | (snapshot.measured & (snapshot.phase == Phase.RUNNING))
         self._due &= snapshot.controlled & snapshot.running & at_work
-        self._due &= cap_w < self._falls[2] * (1 + MOVED)
+        self._due &= (cap_w < self._falls[2] * (1 + MOVED)) & (cap_w >= self._inventory.knee_w)
         self._thin_out(new[self._due[new] & ~probed[new]])
 
     def _thin_out(self, new: Ints) -> None:
@@ -236,6 +237,7 @@ class CapSpeeds:
         untimed = np.ones(len(self._names), bool)
         untimed[list(self._logged())] = False
         inventory.untimed = untimed[inventory.type]
+        inventory.dip = np.where(inventory.untimed | self._is_slow(seen_s), 1, inventory.rated_dip)
         inventory.timed_share = shares = np.full(len(self._names), np.nan)
         as_rated = not self._is_slow(seen_s)
         for kind, speed in self._logged().items():

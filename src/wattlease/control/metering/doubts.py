@@ -28,21 +28,11 @@ def server_doubts_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
     return under_w, over_w
 
 
-def server_blur_w(snapshot: SiteSnapshot) -> Floats:
-    """One reading a second does not tell the mean of slices whose stop has yet to be measured."""
-    blurred = snapshot.draws.sliced & ~snapshot.running & snapshot.responsive
-    if not blurred.any():
-        return np.zeros_like(snapshot.estimate_w)
-    blurred &= snapshot.units.parts.servers(snapshot.allocations.stops.unknown)
-    ends_w = np.array([snapshot.inventory.idle_w, snapshot.draws.high_w])
-    blur_w: Floats = np.abs(ends_w - snapshot.estimate_w).max(axis=0) * blurred
-    return blur_w
-
-
 def scope_doubts_w(snapshot: SiteSnapshot) -> Floats:
-    """Those three as rows, with the halls and then the site. A site meter leaves the site none."""
-    rows_w = *server_doubts_w(snapshot), server_blur_w(snapshot)
-    doubts_w = np.array([snapshot.inventory.by_scope(each_w) for each_w in rows_w])
+    """Those two as rows, with the halls and then the site. A site meter leaves the site none."""
+    doubts_w = np.array(
+        [snapshot.inventory.by_scope(each_w) for each_w in server_doubts_w(snapshot)]
+    )
     if snapshot.inventory.site_metered and not snapshot.meter_fault:
         doubts_w[:, WHOLE_SITE] = 0
     return doubts_w

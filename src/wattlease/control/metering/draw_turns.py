@@ -33,8 +33,6 @@ class DrawTurns:
     def __init__(self, servers: int) -> None:
         self._nobody: Mask = freeze(np.zeros(servers, bool))
         self.on_turn = self._nobody
-        self.passed_over = self._nobody
-        """Its job has no turn to wait for, so its stop has to be measured under a cap."""
         self._token = np.zeros(servers, np.uint32)
         self._tried, self._stale, self._uncapped = np.zeros((3, servers), bool)
         self._until = np.full(servers, LONG_AGO)
@@ -47,7 +45,7 @@ class DrawTurns:
             return
         self._looked_at = snapshot.now
         if not (limits := [x for x in limits if not is_out_of_reach(x, snapshot)]):
-            self.on_turn = self.passed_over = self._nobody
+            self.on_turn = self._nobody
             return
         able = _able(snapshot, limits)
         going_on = self._follow(snapshot, able)
@@ -94,7 +92,6 @@ class DrawTurns:
         room_w = SHARE * target_w - float(needs_w[chosen].sum())
         chosen[order[: max(fitting(needs_w[order], room_w), not chosen.any())]] = True
         self.on_turn = freeze(units.servers(chosen))
-        self.passed_over = able & ~self.on_turn & ~units.servers(waiting)
         begins = self.on_turn & ~going_on
         self._until[begins], self._uncapped[begins] = snapshot.now + RISE_S, False
 

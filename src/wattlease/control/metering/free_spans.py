@@ -26,7 +26,6 @@ class FreeMean(NamedTuple):
     load_w: float
     under_w: float
     over_w: float
-    blur_w: float
 
 
 class FreeSpans:
@@ -83,7 +82,7 @@ class FreeSpans:
         """Of the last ten free seconds before a time. The oldest span stands for any that lack."""
         sums_j, left_s, figures_w = [0.0] * len(FreeMean._fields), BASELINE_S, None
         for span in reversed(self._spans):
-            figures_w = span.power_w, span.load_w, span.under_w, span.over_w, span.blur_w
+            figures_w = span.power_w, span.load_w, span.under_w, span.over_w
             if (part_s := min(_part_before_s(span, before_s), left_s)) > 0:
                 sums_j = [j + w * part_s for j, w in zip(sums_j, figures_w, strict=True)]
                 if (left_s := left_s - part_s) <= 0:

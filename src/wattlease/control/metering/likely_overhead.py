@@ -25,8 +25,6 @@ class Servers(NamedTuple):
     most_w: float
     unread_w: float
     """The part of `power_w` that servers which give no readings may not be drawing."""
-    ripple_w: float = 0.0
-    """From trough to peak. The powers above are means over it, and the site's meter is not."""
 
 
 class _Comparison(NamedTuple):
@@ -39,8 +37,8 @@ class _Comparison(NamedTuple):
 
     def widened(self, servers: Servers) -> "_Comparison":
         return self._replace(
-            least_w=min(self.least_w, servers.power_w - servers.ripple_w - servers.unread_w),
-            most_w=max(self.most_w, servers.power_w + servers.ripple_w),
+            least_w=min(self.least_w, servers.power_w - servers.unread_w),
+            most_w=max(self.most_w, servers.power_w),
         )
 
 

@@ -1,20 +1,18 @@
 """When the leader may try its levers on running jobs, and in what order."""
 
-from random import Random
-
-from wattlease.control.arrays import LONG_AGO, NEVER
+from wattlease.control.arrays import LONG_AGO, NEVER, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.frozen import freeze
 from wattlease.control.metering.cap_probes import CapProber
 from wattlease.control.metering.draw_turns import DrawTurns
 from wattlease.control.metering.history import History
 from wattlease.control.metering.run_turns import RunTurns
-from wattlease.control.metering.stop_probes import StopProber
+from wattlease.control.metering.throttle_probes import ThrottleProber
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.long_limits import LongLimits
 from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.grants import Grants
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.turns import JobTurns
 from wattlease.model.timing import LeaseTime
@@ -26,17 +24,15 @@ STARTING_S = 14.0
 
 
 class Probes:
-    """Caps are timed first, since a stop's measure is the same under any cap."""
+    """Caps are timed first, and then throttles."""
 
     def __init__(
         self,
         allocations: Allocations,
-        grants: Grants,
         commitments: Commitments,
         history: History,
         ramp: RampDesk,
         decisions: Decisions,
-        rng: Random,
     ) -> None:
         self._ledger, self._ramp = allocations.ledger, ramp
         self._commitments, self._history = commitments, history
@@ -45,7 +41,7 @@ class Probes:
         self._draws = DrawTurns(allocations.inventory.count)
         self._runs = RunTurns(allocations, ramp)
         self.caps = CapProber(allocations, decisions)
-        self.stops = StopProber(allocations, grants, ramp, decisions, rng)
+        self.throttles = ThrottleProber(allocations, decisions)
         self._seen_token = 0
         """Later instances have been placed since the last round."""
         self._placed_at = LONG_AGO
@@ -53,7 +49,16 @@ class Probes:
     @property
     def busy(self) -> bool:
         """Whether jobs are slowed for this, or may be about to be, or offers await the result."""
-        return self.caps.busy or self.stops.busy or self._seen_token < self._ledger.state.last_token
+        new = self._seen_token < self._ledger.state.last_token
+        return self.caps.busy or self.throttles.busy or new
+
+    @property
+    def slowed(self) -> Mask:
+        return self.caps.capped | self.throttles.throttled
+
+    def rated_inventory(self) -> Inventory:
+        """With all that has been measured."""
+        return self.throttles.speeds.rated(self.caps.speeds.rated_inventory)
 
     def tick(self, snapshot: SiteSnapshot, spare_load_w: float, parking: bool) -> None:
         """The load may dip by `spare_load_w`, and leave the reserves whole.
@@ -69,7 +74,7 @@ class Probes:
         # A reserve that is short already can only gain by more being measured.
         spare_w = NEVER if spare_load_w < 0 else spare_load_w
         self.caps.tick(snapshot, free, starting, spare_w)
-        self.stops.tick(snapshot, free, starting, spare_w, wait=self.caps.in_hand)
+        self.throttles.tick(snapshot, free, self.caps.in_hand, starting, spare_w)
 
     def _give_turns(self, snapshot: SiteSnapshot, parking: bool) -> None:
         now, long_limits = snapshot.now, self.long_limits
@@ -77,7 +82,6 @@ class Probes:
         limits = [] if parking else long_limits.lasting
         self._draws.tick(snapshot, limits)
         self.turns = freeze(JobTurns(self._draws.on_turn, self._runs.choose(snapshot, limits)))
-        self.stops.under_long_limit(bool(long_limits.lasting), self._draws.passed_over)
 
     def _is_free(self, now: LeaseTime) -> bool:
         """An event has the ramp and the jobs to itself, unless it takes no power or is long."""

@@ -38,7 +38,6 @@ def rack_seconds(snapshot: SiteSnapshot, commitments: Commitments) -> dict[str, 
     if not (scope_of := {x.id: snapshot.inventory.scope_of(x) for x in near}):
         return {}
     scopes = sorted(set(scope_of.values()))
-    # A rack's jobs may be sliced for its hall or for the site too, so its ripple always counts.
     bounds_w = np.transpose(witnessed(snapshot, scopes, scopes)).tolist()
     estimated_w, samples = snapshot.estimate_w * ~snapshot.envelope.metered, {}
     for scope, (low_w, power_w, high_w) in zip(scopes, bounds_w, strict=True):

@@ -48,12 +48,13 @@ class RunTurns:
         units, heads, allocations = view.units, view.units.heads, self._allocations
         launched = (view.phase >= Phase.RUNNING.value) & (view.phase <= Phase.HELD.value)
         able = view.controlled & view.staying & launched & ~view.allocations.saves_fail
-        frozen = ~view.running[heads] & (units.duty == 0)
+        frozen = ~view.running[heads]
         frozen &= view.changed_at[heads] > view.envelope.server_table.since
         frozen_s = view.calendar_s - view.now + view.changed_at[heads]
         saved = frozen & (frozen_s < allocations.saved_s[heads] + TRIFLE_S)
         overdue_s = view.calendar_s - allocations.checkpoint_due[heads]
-        return np.where((units.tally(~able) == 0) & ~saved, overdue_s + RESUME_S, -NEVER)
+        owed = (units.tally(~able) == 0) & ~saved & units.pausable  # Others save as they are.
+        return np.where(owed, overdue_s + RESUME_S, -NEVER)
 
     def _waited_to_resume_s(self, view: SiteSnapshot) -> Floats:
         """The same for a resume. Where the ramp is what holds it up, a turn would not help."""

@@ -71,8 +71,7 @@ class Sampler:
         guessed = snapshot.silent | snapshot.draws.blind | (self.allocations.asleep & ~snapshot.off)
         above_off_w = snapshot.estimate_w - self.inventory.off_w
         unread_w = self.inventory.total(above_off_w * guessed, WHOLE_SITE)
-        ripple_w = float(np.ptp(snapshot.pulses.ripple_w())) if snapshot.draws.sliced.any() else 0.0
-        powers_w = map(float, (low_w, power_w, high_w, unread_w, ripple_w))
+        powers_w = map(float, (low_w, power_w, high_w, unread_w))
         self.site_meter.compare_with(Servers(snapshot.now, *powers_w))
 
     def _note_contact(self, snapshot: SiteSnapshot, power_w: Floats) -> None:

@@ -15,6 +15,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.model.leases import Phase
+from wattlease.model.lever import THROTTLE_SLOWDOWN
 
 
 class JobProgress(NamedTuple):
@@ -77,9 +78,6 @@ class Throughput:
         speeds = np.ones(units.count + 1)
         slowed, server_speeds = self._server_speeds(snapshot, saves_stall)
         np.minimum.at(speeds, units.row[slowed], server_speeds)
-        if (slicing := snapshot.draws.sliced & ~snapshot.running).any():
-            duty = snapshot.draws.duty[units.heads]
-            speeds[:-1] *= np.where(units.tally(slicing) > 0, duty, 1)
         return speeds[:-1]
 
     def _server_speeds(self, snapshot: SiteSnapshot, saves_stall: bool) -> tuple[Ints, Floats]:
@@ -88,7 +86,7 @@ class Throughput:
         cap_w = envelope.changes.likely_cap_w(envelope.standing, draws)
         # A save ends by itself, so a silent server's last word of one is soon out of date.
         saving = (phase == Phase.SAVING) & ~snapshot.silent & saves_stall
-        stalled = ~(snapshot.running | draws.sliced) | saving | (phase == Phase.HELD)
+        stalled = ~snapshot.running | saving | (phase == Phase.HELD)
         over = envelope.changes.over_cap(
             envelope.standing, envelope.server_table.readings["draw_w"]
         )
@@ -96,8 +94,12 @@ class Throughput:
         # A limit that takes nothing still caps a job at its usual peak, as the meters put that.
         backstop = cap_w > draws.high_w * (1 - snapshot.ratings.meter_bias)
         uncapped |= backstop & ~self.history.held[self.inventory.hall]
-        slowed = np.flatnonzero(stalled | ((cap_w < draws.high_w) & ~uncapped))
-        return slowed, self.capped_speeds(snapshot, slowed, cap_w[slowed]) * ~stalled[slowed]
+        throttled = (envelope.standing.cap_w < draws.knee_w) & (draws.left < 1)
+        slowed = np.flatnonzero(stalled | throttled | ((cap_w < draws.high_w) & ~uncapped))
+        cap_w = np.where(uncapped, draws.high_w, cap_w)[slowed]
+        speeds = self.capped_speeds(snapshot, slowed, cap_w) * ~stalled[slowed]
+        share = draws[slowed].share(envelope.changes.sloping_w(slowed, snapshot.now))
+        return slowed, speeds * np.where(throttled[slowed], share, 1) ** THROTTLE_SLOWDOWN
 
     def capped_speeds(self, snapshot: SiteSnapshot, servers: Ints, cap_w: Floats) -> Floats:
         """The mean speeds of these servers under these caps. Reports and previews both ask here.

@@ -1,4 +1,4 @@
-"""Choosing the plan for a round: one whose own swings and ripple fit under the limits."""
+"""Choosing the plan for a round: one whose own swings fit under the limits."""
 
 from dataclasses import replace
 from typing import NamedTuple
@@ -20,8 +20,6 @@ LONGEST_KEPT_S = 2.0
 """What makes another plan cheaper, such as a slowdown that has been learned, can wait this long."""
 DRIFT_BANDS = 0.25
 """A plan is kept until its distance from an aim has changed by this share of the aim's band."""
-SAME_ROOM = 0.98
-"""Or until the ramp's room for slices has fallen under this share of what it counted on."""
 
 
 class ChosenPlan(NamedTuple):
@@ -38,7 +36,6 @@ class ChosenPlan(NamedTuple):
     basis: tuple[object, ...]
     misses_w: list[float]
     """By limit: how far over its aim the plan came."""
-    slices_room_w: float
 
     def levels(self, view: SiteSnapshot, present: list[Levels]) -> list[Levels]:
         """The levels with the plan's swings. What must be cut now depends on the present ones."""
@@ -47,22 +44,17 @@ class ChosenPlan(NamedTuple):
     def still_fits(self, view: SiteSnapshot, present: list[Levels], spared: Mask) -> bool:
         if view.now > self.at + LONGEST_KEPT_S or self.basis != _basis(view, present, spared):
             return False
-        return view.slices_room_w >= SAME_ROOM * self.slices_room_w and all(
+        return all(
             abs(_miss_w(view, self.plan, each) - was_w) < DRIFT_BANDS * each.band_w
             for each, was_w in zip(present, self.misses_w, strict=True)
         )
 
 
 def choose(view: SiteSnapshot, planner: Planner, present: list[Levels], spared: Mask) -> ChosenPlan:
-    plan, swings_w, rippled = _settled_plan(view, planner, present)
-    # On a small site, the room that a ripple needs can cost more than the slices save.
-    if rippled:
-        other, other_swings_w, _ = _settled_plan(view, planner.without_slices(), present)
-        if other.meets_aims and ((other.speed - plan.speed) * view.units.value).sum() >= 0:
-            plan, swings_w = other, other_swings_w
+    plan, swings_w = _settled_plan(view, planner, present)
     plan = _without_blocked_resumes(view, planner, plan, [x.under(view, swings_w) for x in present])
     basis, misses_w = _basis(view, present, spared), [_miss_w(view, plan, x) for x in present]
-    return ChosenPlan(plan, swings_w, view.now, basis, misses_w, view.slices_room_w)
+    return ChosenPlan(plan, swings_w, view.now, basis, misses_w)
 
 
 def _without_blocked_resumes(
@@ -90,7 +82,8 @@ def _without_blocked_resumes(
 
 def _basis(view: SiteSnapshot, present: list[Levels], spared: Mask) -> tuple[object, ...]:
     """The limits, the units, and which servers obey. Any change to these needs a new plan."""
-    masks = view.allocations.unregistered, view.controlled, view.draws.capless, spared
+    masks = [view.allocations.unregistered, view.controlled, view.draws.capless, spared]
+    masks += view.throttles, view.draws.still
     limits = [(each.limit.identity, each.limit.scope) for each in present]
     return limits, view.allocations.layout, *(np.packbits(mask).tobytes() for mask in masks)
 
@@ -103,18 +96,13 @@ def _miss_w(view: SiteSnapshot, plan: Plan, levels: Levels) -> float:
 
 def _settled_plan(
     view: SiteSnapshot, planner: Planner, present: list[Levels]
-) -> tuple[Plan, Floats, bool]:
-    """A plan with room for its swings and ripple, those swings, and whether ripple took any."""
-    swings_w, ripples_w = view.job_swing_w, np.zeros(len(present))
-    wanted = [each.under(view, swings_w, 0.0) if each.ripple_w else each for each in present]
+) -> tuple[Plan, Floats]:
+    """A plan with room for its swings, and those swings."""
+    swings_w, wanted = view.job_swing_w, present
     for _ in range(REPLANS):
         plan, was = planner.solve(aims_w(wanted)), wanted
         swings_w = np.maximum(swings_w, view.units.sum(view.draws.swing_w(plan.cap_w, plan.run)))
-        ripples_w = np.maximum(ripples_w, [planner.ripple_w(plan, x.limit.scope) for x in present])
-        wanted = [
-            each.under(view, swings_w, ripple_w)
-            for each, ripple_w in zip(present, ripples_w.tolist(), strict=True)
-        ]
+        wanted = [each.under(view, swings_w) for each in present]
         if all(old.aim_w - new.aim_w < new.band_w for old, new in zip(was, wanted, strict=True)):
             break
-    return plan, swings_w, any(each.rippled_w > each.band_w for each in wanted)
+    return plan, swings_w

@@ -19,7 +19,9 @@ def unproved_w(view: SiteSnapshot, servers: Ints, cap_w: Floats) -> Floats:
     """What each would draw beyond this cap, once raised to it, if the cap had no effect."""
     draws, proved_w = view.draws[servers], view.envelope.changes.proved_cap_w[servers]
     loosest_w = select(view.running[servers], proved_w, view.inventory.peak_w[servers])
-    return excess(draws.running_w(loosest_w) - draws.running_w(cap_w)).astype(float)
+    return excess(
+        draws.under_w(cap_w, np.maximum(loosest_w, cap_w)) - draws.running_w(cap_w)
+    ).astype(float)
 
 
 def cover_after_w(risk: RiskSums, extra_w: Floats, ratings: Ratings) -> float:
@@ -43,7 +45,7 @@ def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> flo
         return 0.0
     beyond_w = confirmed(view, at).terms.risk.beyond_w.values[silent]
     risk = RiskSums().plus(beyond_w, lasting_failed_cap_chance(view.ratings))
-    extra_w = excess(view.draws.high_w[servers] - view.cap_w[servers])
+    extra_w = excess(view.draws.high_w[servers] - view.inventory.min_cap_w[servers])
     saving_w = float((extra_w + view.inventory.checkpoint_w[servers]).max())
     cover_w = cover_after_w(risk, extra_w.max(keepdims=True), view.ratings)
     return max(cover_w, risk.whole_failures_w + saving_w)

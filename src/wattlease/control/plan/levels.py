@@ -9,7 +9,6 @@ from wattlease.control.limits import Limit
 from wattlease.control.plan.cap_cover import launch_cover_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 FULL_SLACK_HOLD_S = 30.0
@@ -37,28 +36,21 @@ class Levels:
     """A worst case above this is cut by the quickest means."""
     top_w: float
     """A level above this could break the promise."""
-    ripple_w: float
-    """The room above that which slices take now."""
-    rippled_w: float
-    """By how much that lowers the aim."""
     credit_j: float
     """The energy by which the window so far has been under the aim."""
 
-    def under(
-        self, view: SiteSnapshot, swings_w: Floats, ripple_w: float | None = None
-    ) -> "Levels":
-        """The same limit's levels if units had these swings, and the slices this ripple."""
-        return levels(self.limit, view, swings_w, ripple_w, self.credit_j)
+    def under(self, view: SiteSnapshot, swings_w: Floats) -> "Levels":
+        """The same limit's levels if units had these swings."""
+        return levels(self.limit, view, swings_w, self.credit_j)
 
 
 def levels(
     limit: Limit,
     snapshot: SiteSnapshot,
     job_swing_w: Floats | None = None,
-    ripple_w: float | None = None,
     credit_j: float = 0.0,
 ) -> Levels:
-    """With the jobs' swings and the slices' ripple as they are now, or else as given."""
+    """With the jobs' swings as they are now, or else as given."""
     swings_w = snapshot.job_swing_w if job_swing_w is None else job_swing_w
     # The mean is judged over the whole window, so an amendment starts nothing afresh.
     scope, opened_at = limit.scope, limit.due - limit.before_s
@@ -70,15 +62,12 @@ def levels(
     lasting_w = swings_within_w(snapshot, swings_w * (open_s < snapshot.job_period_s / 2), scope)
     under_w = max(AIM_UNDER * (limit.baseline_w - limit.target_w), 0.0005 * limit.target_w)
     band_w = max(under_w / 3, meter_w / 2)
-    ripple_w = snapshot.ripple_w(scope) if ripple_w is None else ripple_w
     most_w = (
         limit.target_w + limit.slack_w if limit.slack_w else limit.target_w * (1 + TARGET_SLACK)
     )
-    top_w = most_w - swing_w - meter_w - ripple_w - snapshot.boot_w(scope)
+    top_w = most_w - swing_w - meter_w - snapshot.boot_w(scope)
     mean_w = limit.target_w - under_w - meter_w - lasting_w
-    lasting_ripple_w = max(ripple_w - under_w, 0.0) * (open_s < PERIOD_S / 2)
-    aim_w = min(mean_w - lasting_ripple_w, top_w - 2 * band_w)
-    rippled_w = min(mean_w, top_w + ripple_w - 2 * band_w) - aim_w
+    aim_w = min(mean_w, top_w - 2 * band_w)
     earned = min(open_s / EARN_SLACK_S, 1) * min(hold_s / FULL_SLACK_HOLD_S, 1)
     earned = 1.0 if limit.slack_w else earned
     promised_w = min(limit.target_w - meter_w - swing_w, top_w)
@@ -94,9 +83,7 @@ def levels(
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
     to_come_w = snapshot.overhead_to_come_w(scope, aim_w)
     aim_w, bounds_w = aim_w - to_come_w, (rise_w - to_come_w, ceiling_w, top_w)
-    return Levels(
-        limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, ripple_w, rippled_w, credit_j
-    )
+    return Levels(limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, credit_j)
 
 
 def aims_w(wanted: list[Levels]) -> dict[int, float]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, select
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.plan.levels import Levels, aims_w
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.plan.shedding import Shed
@@ -31,7 +31,7 @@ class Backstops(NamedTuple):
     servers: Ints
     cap_w: Floats
     vacated: Mask
-    """Its job has gone. An order to pause must not outlast that, or it would freeze the next."""
+    """Its job has gone. A pause or a throttle must not outlast that, or the next would get it."""
 
 
 def lower_for(
@@ -41,6 +41,7 @@ def lower_for(
     shed: Shed,
     plan: Plan,
     planner: Callable[[], Planner],
+    spared: Mask,
 ) -> None:
     """Add to `shed` what one of the `wanted` limits needs, with room for `next_w` of raises."""
     needed_w = shed.settled_w(levels) + next_w - levels.aim_w
@@ -49,14 +50,14 @@ def lower_for(
     if not shed.caps_can_land(levels):
         return
     deeper_w = aims_w(wanted)
-    # Cover comes from caps: a silent server caps itself, so more pauses would need more cover.
+    # Cover comes from caps: a silent server caps itself, so more throttles would need more cover.
     for times in COVER_ASKED:
         if (excess_w := shed.excess_w(levels)) <= 0:
             return
         needed_w = excess_w * times + levels.band_w
         deeper_w[levels.limit.scope] = shed.settled_w(levels) - needed_w
         shed.toward(planner().solve_caps(deeper_w, plan.paused), levels, needed_w, urgent=True)
-    shed.bridge(planner(), levels)
+    shed.bridge(levels, spared)
 
 
 def falls_of(view: SiteSnapshot, shed: Shed) -> Falls:
@@ -64,21 +65,12 @@ def falls_of(view: SiteSnapshot, shed: Shed) -> Falls:
     return Falls(servers, shed.cap_w[servers], shed.run[servers])
 
 
-def backstops_of(
-    view: SiteSnapshot, shed: Shed, plan: Plan, uncapped: Mask, keeps_caps: bool
-) -> Backstops:
-    """A job is capped at its usual peak under a limit, and the lowest cap is set where none runs.
-
-    Paused servers that are `uncapped` count as running. With `keeps_caps`, sliced ones keep theirs.
-    """
-    idle = ~view.has_job | (~shed.run & ~uncapped)
-    backstop_w = np.maximum(plan.cap_w, view.draws.high_w)
-    if keeps_caps:
-        kept = view.has_job & ~shed.run & view.draws.sliced
-        idle, backstop_w = idle & ~kept, select(kept, shed.cap_w, backstop_w)
-    min_cap_w = view.inventory.min_cap_w
+def backstops_of(view: SiteSnapshot, shed: Shed, plan: Plan) -> Backstops:
+    """Under a limit a job is capped at its usual peak. The lowest cap is set where none runs."""
+    idle, table = ~view.has_job | ~shed.run, view.envelope.server_table
+    backstop_w, min_cap_w = np.maximum(plan.cap_w, view.draws.high_w), view.inventory.min_cap_w
     loose = (idle & (min_cap_w < shed.cap_w)) | (~idle & (backstop_w * LOOSE < shed.cap_w))
-    vacated = (view.allocations.number == 0) & ~view.envelope.server_table.run
+    vacated = (view.allocations.number == 0) & (~table.run | table.throttled)
     at = np.flatnonzero(loose | vacated)
     cap_w = np.minimum(np.where(idle[at], min_cap_w[at], backstop_w[at]), shed.cap_w[at])
-    return Backstops(at, cap_w, vacated[at])
+    return Backstops(at, np.maximum(cap_w, view.inventory.knee_w[at] * vacated[at]), vacated[at])

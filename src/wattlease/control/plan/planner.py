@@ -1,30 +1,25 @@
 """The cheapest way to stay within limits: take each watt where it costs the least value.
 
-A sliced unit is a paused unit that still draws a little, and still earns a little.
+A cap costs less speed than the power that it saves, and a throttle costs as much. So a unit is
+capped by degrees as the price rises, and at one price goes all the way to its floor, where it is
+*floored*: throttled to its least share, or frozen if it allows that. Only the last unit to be
+throttled stops part of the way.
 """
 
 from collections.abc import Collection, Mapping
-from copy import copy
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
-from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
-from wattlease.control.plan.balance import flips
-from wattlease.control.plan.doubts import doubts_w, hedge_w
 from wattlease.control.plan.prices import FREE, Curves, Demand, Market, Zones
-from wattlease.control.plan.spares import spares, unsliceable
 from wattlease.control.scopes import WHOLE_SITE
-from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.speed_curves import KNEE, SpeedCurves
-from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model.draws import cap_for_level_w, level_under_cap_w
-from wattlease.model.minute_ramp import MEAN_S
-from wattlease.model.slices import PERIOD_S
+from wattlease.model.lever import THROTTLE_SLOWDOWN
 from wattlease.model.timing import LeaseTime
 
 STICKINESS = 0.05
@@ -37,10 +32,6 @@ UNPAYABLE = 25.0
 """No unit can pay a price whose log is this far over what the best of them earns for a watt."""
 WORTH_A_PAUSE = 0.02
 """A unit whose pause would take less than this share of its draw beyond a cap is only capped."""
-REBALANCES = 2
-"""Changing some units for the ripple's sake moves the price, which changes a few more."""
-SETTLED = 0.1
-"""For the ripple's sake, leaving a unit as it is costs this share of what changing it would."""
 TIE_BREAK = 0.01
 """Equal units get pause prices up to this far apart, so that a price can pause only some."""
 SAME_SHARE = 1e-5
@@ -59,7 +50,7 @@ class Plan:
     priced: Mask
     """A limit binds where it lies, or where another server of its unit does."""
     paused: Mask
-    """By unit, as are `speed` and `price`."""
+    """It is floored. This is by unit, as are `speed` and `price`."""
     speed: Floats
     price: Floats
     """What it pays for each watt, in value a second. It is 0 if no limit binds it."""
@@ -72,14 +63,8 @@ class Plan:
 
 
 def _runs_on(view: SiteSnapshot) -> Mask:
-    """The servers that no lapse slows: their caps fail, and their jobs are too large to slice."""
-    stuck = view.silent & view.has_job & view.draws.capless
-    at, inventory = np.flatnonzero(stuck), view.inventory
-    size = view.units.size[view.units.row[at]]
-    step_w = size * (inventory.min_cap_w[at] - inventory.idle_w[at])
-    stuck[at] = step_w > ramp_limit.largest_step_w(inventory.site)
-    stuck[at] |= (size >= LARGE_UNIT) & ~view.allocations.pausable[at]
-    return stuck
+    """The servers that no lapse slows: their caps fail, and their jobs allow nothing else."""
+    return view.silent & view.has_job & view.draws.capless & (view.allocations.least_share >= 1)
 
 
 class Planner:
@@ -108,17 +93,17 @@ class Planner:
         self._least = self._share_at(view.least_cap_w[heads])
         self._free = self._free_shares()
         self._most = np.minimum(self._most_shares(), self._free)
-        self._stopped_speed = units.least(self._slice_share()) * self._speed(self._least)
+        self._stops = units.pausable | (units.tally(~view.draws.still) == 0)
+        """At its floor it does not run: it is frozen, or its launch waits."""
+        share = np.where(units.tally(view.throttles) > 0, units.least_share, 1)
+        self._stopped_speed = self._speed(self._least) * share**THROTTLE_SLOWDOWN * ~self._stops
         self._site_w = self._watts(self._counted)
         self._cappable_w, self._stuck_w, self._stopped_w = map(units.sum_parts, self._site_w)
         self.limited: Mask = np.any([units.within(scope) for scope in scopes], axis=0)
         self.spared = view.allocations.leaving[units.heads]
         if spared is not None:
             self.spared |= units.tally(spared) > 0
-        self.unsliceable = unsliceable(view)
-        self.gap_fillers = spares(view, self.limited)
-        """The spare gangs, which are sliced only if nothing else will meet an aim."""
-        self._was_paused = units.tally(view.controlled & ~view.run) > 0
+        self._was_paused = units.tally(view.controlled & (~view.run | view.throttled)) > 0
         self.pause_price = self._pause_prices()
         """The log of the price above which a unit earns more by pausing."""
 
@@ -126,11 +111,13 @@ class Planner:
         """The best plan with these aims, of which each of the planner's scopes has one."""
         if not self._units.count:
             return Plan.unlimited(self._view)
-        prices, paused = self._balanced(aims_w)
-        # The last unit paused gave more than was needed, which caps can hand back.
-        return self._plan(
-            prices, self._cap_prices(aims_w, paused) if paused.any() else prices, paused
-        )
+        prices = self._clear(aims_w, self.pause_price)
+        paused = np.greater(self._paid(prices), self.pause_price.astype(np.float32))
+        if not paused.any():
+            return self._plan(prices, prices, paused)
+        # The last unit gave more than was needed. Its throttle hands that back, or else caps do.
+        eased, left_w = self._eased(aims_w, prices, paused)
+        return self._plan(prices, self._cap_prices(left_w, paused), paused, eased)
 
     def solve_caps(self, aims_w: Mapping[int, float], paused: Mask) -> Plan:
         """The best caps when exactly these units are paused."""
@@ -150,18 +137,6 @@ class Planner:
         crowded = np.quantile(turns, np.linspace(0, 1, count // 2))
         prices = np.union1d(crowded, np.linspace(turns.min() - 0.1, turns.max() + 0.1, count // 2))
         return [(price, max(demand.draw_w(price, pause_price), 0.0)) for price in prices.tolist()]
-
-    def without_slices(self) -> "Planner":
-        planner = copy(self)
-        planner.pause_price = np.where(self._stopped_speed > 0, NEVER, self.pause_price)
-        return planner
-
-    def ripple_w(self, plan: Plan, scope: int) -> float:
-        """How far the plan's slices would take a scope above its mean."""
-        if not (self._stopped_speed > 0).any():
-            return 0.0
-        (pulses, unheard), share = self._slices, self._units.share_within(scope)
-        return float((pulses.ripple_w(plan.paused * share) + unheard.ripple_w(share)).max())
 
     def _share_at(self, cap_w: Floats) -> Floats:
         level_w = level_under_cap_w(self._low_w, self._high_w, cap_w)
@@ -189,18 +164,16 @@ class Planner:
         matched = self._speeds.share(self._speed(share)[units.of_part])
         return between(matched, self._least, share)
 
-    def _slice_share(self) -> Floats:
-        """The share of the time in which a paused part makes progress: none before its launch."""
-        view, heads = self._view, self._units.parts.heads
-        duty = view.draws.duty[heads]
-        net_s = view.draws.stop.overrun_s[heads] - view.ratings.resume_cost_s
-        return between(duty + net_s / PERIOD_S, 0, 0.99) * view.draws.sliced[heads]
+    @cached_property
+    def _floored_w(self) -> Floats:
+        view = self._view
+        return view.draws.level_w(view.floor_w, ~self._units.servers(self._stops))
 
     def _watts(self, servers: Mask) -> tuple[Floats, Floats, Floats]:
         """What each part draws on these servers, as the three arrays of a `Demand`."""
         draws, parts = self._view.draws, self._units.parts
         count, stuck = parts.size - parts.tally(~servers), parts.tally(servers & draws.capless)
-        stopped_w = draws.stopped_w(self._view.inventory.min_cap_w) - draws.rest_w
+        stopped_w = self._floored_w - draws.rest_w
         return (count - stuck) * self._span_w, stuck * self._span_w, parts.sum(stopped_w * servers)
 
     def _paused_off_w(self, share: Floats) -> Floats:
@@ -222,13 +195,12 @@ class Planner:
         price = np.log((units.value * lost_for_a_watt).clip(1e-30, NEVER))
         price += TIE_BREAK * np.modf(units.heads * GOLDEN)[0] - STICKINESS * self._was_paused
         price += view.favours.by_unit(view.allocations)
-        # One with a server that is paused and cut off does no work, whatever the others are told.
-        price[units.tally(view.silent & ~view.top_run) > 0] -= LAST_RESORT
-        price[self.spared | self.gap_fillers | view.turns.uncapped[units.heads]] += LAST_RESORT
-        if ramp_limit.has_minute_limit(view.inventory.site):
-            price[units.pause_s > MEAN_S] += LAST_RESORT  # Such pauses land at no pace of ours.
+        # One with a server that is floored and cut off is slow, whatever the others are told.
+        floored = ~view.top_run | (view.top_cap_w <= view.draws.floor_w) & view.throttles
+        price[units.tally(view.silent & floored) > 0] -= LAST_RESORT
+        price[self.spared | view.turns.uncapped[units.heads]] += LAST_RESORT
         useless = off_least_w < WORTH_A_PAUSE * self._cappable_w
-        price[useless | ~units.pausable | self.unsliceable] = NEVER
+        price[useless | (units.least_share >= 1)] = NEVER
         return price
 
     @cached_property
@@ -295,65 +267,52 @@ class Planner:
     def _cap_prices(self, aims_w: Mapping[int, float], paused: Mask) -> Floats:
         return self._clear(aims_w, select(paused, -NEVER, NEVER))
 
-    def _balanced(self, aims_w: Mapping[int, float]) -> tuple[Floats, Mask]:
-        """The prices, and the units to pause: by price, but for a few that even out the slices."""
-        pause_price = self.pause_price
-        for left in range(REBALANCES, -1, -1):
-            prices = self._clear(aims_w, pause_price)
-            paid = self._paid(prices)
-            paused = np.greater(paid, pause_price.astype(np.float32))
-            if not left or not (flipped := self._flips(paid, paused, pause_price)).any():
-                break
-            # One that is left to run is still sliced if nothing else will meet the aim.
-            last_price = self._market.highest - LAST_RESORT + self.pause_price / 1e3
-            pause_price = np.where(flipped, np.where(paused, last_price, -NEVER), pause_price)
-        return prices, paused
+    def _eased(
+        self, aims_w: Mapping[int, float], prices: Floats, paused: Mask
+    ) -> tuple[Floats, dict[int, float]]:
+        """By unit: the share of its throttle's fall that it is spared. And what that leaves."""
+        units, market, eased = self._units, self._market, np.zeros(self._units.count)
+        if not (throttled := paused & ~self._stops).any():
+            return eased, dict(aims_w)
+        row = int(select(throttled, self.pause_price, -NEVER).argmax())
+        pause_price = self.pause_price[units.of_part].astype(np.float32)
+        falls_w, eased[row] = {}, 1.0
+        for scope, its in zip(market.zones.scopes, market.demands, strict=True):
+            fall_w = its.cappable_w * self._least[its.rows] + its.stuck_w - its.stopped_w
+            falls_w[scope] = own_w = float(fall_w[units.of_part[its.rows] == row].sum())
+            drawn_w = its.draw_w(market.zones.paid(prices, its.rows), pause_price[its.rows])
+            if own_w > 0:
+                eased[row] = min(eased[row], max(aims_w[scope] - drawn_w, 0.0) / own_w)
+        return eased, {scope: aims_w[scope] - eased[row] * w for scope, w in falls_w.items()}
 
-    def _flips(self, paid: Floats, paused: Mask, pause_price: Floats) -> Mask:
-        if not (paused & (self._stopped_speed > 0)).any():
-            return np.zeros_like(paused)
-        view, (pulses, unheard) = self._view, self._slices
-        ripple_w = pulses.ripple_w(paused) + unheard.ripple_w() + self._hedge_w
-        allowed_w = ramp_limit.tolerated_ripple_w(view.inventory.site, view.slices_room_w)
-        if np.ptp(ripple_w) <= allowed_w:
-            return np.zeros_like(paused)
-        free = (pause_price == self.pause_price) & (pause_price < NEVER) & (paid > FREE)
-        cost: Floats = np.abs(paid - self.pause_price) + STICKINESS
-        cost = select(free, cost * select(paused == self._was_paused, 1.0, SETTLED), NEVER)
-        return flips(pulses, paused, ripple_w, cost, allowed_w)
-
-    @cached_property
-    def _hedge_w(self) -> Floats:
-        return hedge_w(self._view, doubts_w(self._view, self._view.run))
-
-    @cached_property
-    def _slices(self) -> tuple[Pulses, Pulses]:
-        """Each unit's pulse if it is sliced, and that of its sliced servers that take no orders."""
-        view, cap_w = self._view, self._view.inventory.min_cap_w
-        unheard = view.draws.pulses(view.units, cap_w, view.silent & ~view.top_run)
-        return view.draws.pulses(view.units, cap_w, self._counted), unheard
-
-    def _plan(self, prices: Floats, cap_prices: Floats, paused: Mask) -> Plan:
-        """`prices` chose the units to pause, and `cap_prices` choose the caps of the rest."""
-        units, zones, paid = self._units, self._market.zones, self._paid(prices)
-        share = self._curves.share(zones.paid(cap_prices))
-        cap_w = units.parts.spread(self._caps_w(share, paused[units.of_part]))
+    def _plan(
+        self, prices: Floats, cap_prices: Floats, paused: Mask, eased: Floats | None = None
+    ) -> Plan:
+        """`prices` chose the units to floor, and `cap_prices` choose the caps of the rest."""
+        view, units = self._view, self._units
+        zones, paid, floor_w = self._market.zones, self._paid(prices), view.floor_w
+        share, stopped_speed = self._curves.share(zones.paid(cap_prices)), self._stopped_speed
+        if eased is not None and eased.any():
+            floor_w = np.floor(floor_w + (view.least_cap_w - floor_w) * units.spread(eased))
+            floor_w = np.maximum(floor_w, view.floor_w).astype(np.float32)
+            stopped_speed = stopped_speed + (self._speed(self._least) - stopped_speed) * eased
+        cap_w = select(units.servers(paused), floor_w, units.parts.spread(self._caps_w(share)))
         return Plan(
-            cap_w=np.minimum(cap_w, self._view.most_cap_w),
-            run=~units.servers(paused),
+            cap_w=np.minimum(cap_w, view.most_cap_w),
+            run=~units.servers(paused & self._stops),
             priced=zones.priced(prices) | units.servers(paid > FREE),
             paused=paused,
-            speed=select(paused, self._stopped_speed, self._speed(share)),
+            speed=select(paused, stopped_speed, self._speed(share)),
             price=np.exp(paid, dtype=np.float64),
             meets_aims=bool(prices.max() < self._market.highest - 0.5),
         )
 
-    def _caps_w(self, share: Floats, paused: Mask) -> Floats:
+    def _caps_w(self, share: Floats) -> Floats:
         """The caps that hold parts to these shares of their power."""
         inventory, heads = self._view.inventory, self._units.parts.heads
         cap_w = cap_for_level_w(self._low_w, self._idle_w + share * self._span_w)
         # Under a limit a unit that gives nothing is capped at its usual peak, lest it want more.
         gives = share < self._free - SAME_SHARE * (self._free < 1)
-        cap_w = np.ceil(select(gives, cap_w, self._high_w)) * ~paused
-        cap_w[~self.limited[self._units.of_part] & ~paused] = NEVER
+        cap_w = np.ceil(select(gives, cap_w, self._high_w))
+        cap_w[~self.limited[self._units.of_part]] = NEVER
         return between(cap_w, inventory.min_cap_w[heads], inventory.peak_w[heads])

@@ -6,18 +6,19 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select, sum_by
-from wattlease.control.plan.doubts import rippling
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
-from wattlease.model.draws import level_under_cap_w
 from wattlease.model.leases import Phase
+from wattlease.model.lever import SLOPE_S
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
 SMALL = 0.1
 """Of the ramp limit. Raises of this size waste little of it, though each is granted whole."""
+SLOPES_SHARE = 0.9
+"""Of the ramp's room: the most that one job's slope takes, so that its next can follow at once."""
 LEAST_STRIDE_W = 5.0
 """Caps that differ by a watt count as the same."""
 
@@ -32,7 +33,8 @@ class Raises:
     """The rise in its mean draw."""
     quick_w: Floats
     slow_w: Floats
-    """The most that it can rise at once, and while its cap settles."""
+    slope_w: Floats
+    """The most that it can rise at once, while its cap settles, and along its throttle's slope."""
 
     def __getitem__(self, chosen: slice | Mask | Ints) -> "Raises":
         if isinstance(chosen, np.ndarray) and chosen.dtype == bool and chosen.all():
@@ -49,21 +51,21 @@ def light_phase_w(snapshot: SiteSnapshot) -> Floats:
 
 
 def wanted_raises(
-    snapshot: SiteSnapshot, plan: Plan, fine: Mask, first: Mask, parking: Mask, fired: bool = False
+    snapshot: SiteSnapshot, plan: Plan, fine: Mask, first: Mask, parking: Mask, room_w: float
 ) -> Raises:
     """The next step toward the plan for each server that is below it and can be raised.
 
     Paused servers among `first` go before all others. Some of those must run for `parking`.
-    `fired` says that a reserve's ladder has paused servers, and left their caps as they were.
+    `room_w` is the largest rise that the ramp has room for in a second.
     """
-    at = _raisable(snapshot, plan, fine, fired)
+    at = _raisable(snapshot, plan, fine)
     if not len(at):
-        return Raises(at, *np.zeros((4, 0)))
-    raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan))
+        return Raises(at, *np.zeros((5, 0)))
+    raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan), room_w)
     step_w = raises.cap_w - snapshot.cap_w[at]
     worthwhile = (step_w > 1) & _is_worth_an_order(snapshot, plan, fine, at, step_w)
     worthwhile |= step_w > _stride_w(snapshot, at) - 1
-    chosen = np.flatnonzero(worthwhile | ~snapshot.run[at])
+    chosen = np.flatnonzero(worthwhile | ~snapshot.run[at] | snapshot.throttled[at])
     row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(snapshot.units.count, worth.dtype)
@@ -79,7 +81,7 @@ def _turns(job_worth: Floats, row: Ints) -> Ints:
     return turn[row]
 
 
-def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask, fired: bool) -> Ints:
+def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
     """The servers that are far enough below the plan, and are fit to take a raise now."""
     units, allocations, changes = snapshot.units, snapshot.allocations, snapshot.envelope.changes
     short_w = plan.cap_w - snapshot.cap_w
@@ -95,18 +97,19 @@ def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask, fired: bool) -> In
     fit &= snapshot.flags[at] & leases.LEASED != 0
     # A raise quotes the server's last report, so its answer to a pause would make that void.
     fit &= run | (snapshot.flags[at] & leases.RUN == 0) | snapshot.declines_pause[at]
-    # Raising a cap that does not work would only hide that it does not.
-    fit &= ~(run & snapshot.draws.capless[at] & plan.priced[at])
+    # Raising a cap or a throttle that does not work would only hide that it does not.
+    throttled, failing = snapshot.throttled[at], snapshot.flags[at] & leases.OVER_THROTTLE != 0
+    fit &= ~(run & np.where(throttled, failing, snapshot.draws.capless[at]) & plan.priced[at])
     # Ranks that wait for another rise with it, and must do so under the caps that they have now.
     fit &= ~(run & (units.tally(launched & ~snapshot.run) > 0)[row])
     # A new cap would put off the rest of the last one's rise, past the time that it has claimed.
-    young = snapshot.changed_at[at] + snapshot.ratings.cap_settle_s > snapshot.now
+    young = changes.capped_at[at] + snapshot.ratings.cap_settle_s > snapshot.now
     fit &= ~(run & young & (changes.from_w[at] < snapshot.cap_w[at] - 1))
+    fit &= changes.rose_at[at] + SLOPE_S <= snapshot.now
+    # An agent that has yet to obey a lowering would take its raise from higher up.
+    fit &= ~throttled | (snapshot.top_cap_w[at] <= snapshot.cap_w[at] + 1)
     # A job resumed or launched under a cap that is still falling would overshoot its claim.
-    at_rest = snapshot.run | _is_settled(snapshot, slice(None))
-    if fired:
-        still = changes.capped_at < snapshot.now - snapshot.ratings.cap_check_s
-        at_rest |= still & (snapshot.top_cap_w <= snapshot.cap_w + 1) & snapshot.draws.sliced
+    at_rest = snapshot.run | snapshot.throttled | _is_settled(snapshot, slice(None))
     # A gang starts together, so no rank is launched until all have their shards.
     ready = phase == Phase.READY.value
     unready = units.tally(~snapshot.current | (phase < Phase.READY.value) | (ready & ~at_rest)) > 0
@@ -128,11 +131,10 @@ def _is_settled(snapshot: SiteSnapshot, at: Ints | slice) -> Mask:
     return settled & (snapshot.top_cap_w[at] <= snapshot.cap_w[at] + 1)
 
 
-def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
-    """A paused server is resumed under the cap that it has. Another's cap nears its goal."""
+def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float) -> Raises:
+    """A throttle is loosened before a cap is raised. A job resumes under the cap that it has."""
     inventory, draws = snapshot.inventory, snapshot.draws[at]
     from_w, resumes, most_w = snapshot.cap_w[at], ~snapshot.run[at], _most_wanted_w(snapshot, at)
-    low_w, high_w, capless = draws.low_w, draws.high_w, draws.capless
     # A cap far above the draw is crossed sooner than it settles, so it first goes just above.
     # Only a reading from after that shows whether the job has come to want more.
     above = _is_settled(snapshot, at) & snapshot.verified[at] & (from_w >= most_w - 1)
@@ -141,19 +143,20 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats) -> Raises:
     step_w = select(np.minimum(step_w, most_w) > furthest_w, furthest_w, step_w)
     # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
     cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
-    was_w, level_w = (
-        level_under_cap_w(low_w, high_w, select(capless, high_w, x)) for x in (from_w, cap_w)
-    )
     # One reading over its cap does not prove that a raise will have no effect.
-    quick_w, slow_w = np.zeros_like(from_w), excess(np.minimum(most_w, cap_w) - from_w)
+    slow_w, slope_w = excess(np.minimum(most_w, cap_w) - from_w), np.zeros_like(from_w)
+    if (throttled := snapshot.throttled[at]).any():
+        span_w = _unthrottled_w(snapshot, at) - draws.idle_w
+        size = snapshot.units.size[snapshot.units.row[at]].astype(np.float32)
+        stride = np.maximum(SLOPES_SHARE * room_w * SLOPE_S / size, LEAST_STRIDE_W) / span_w.clip(1)
+        sloped_w = np.minimum(np.ceil(draws.order_w(draws.share(from_w) + stride)), draws.knee_w)
+        cap_w = select(throttled, between(goal_w, from_w, sloped_w), cap_w)
+        slow_w, slope_w = slow_w * ~throttled, (draws.share(cap_w) - draws.share(from_w)) * span_w
+    quick_w, was_w = np.zeros_like(from_w), draws.running_w(from_w)
     if resumes.any():
-        # A resume claims from the mean of its slices, since their ripple has its own claim. A stop
-        # is measured for its worst, so here it counts as rated, and as whole if it is unknown.
-        idle_w = inventory.idle_w[at]
-        lowest_w = idle_w + (was_w - idle_w) * draws.duty * rippling(draws)
-        quick_w = resumes * (_resumed_w(snapshot, at) - lowest_w)
-        was_w = select(resumes, draws.with_quiet_tenants.stopped_w(from_w), was_w)
-    return Raises(at, cap_w, level_w - was_w, quick_w, slow_w)
+        quick_w = resumes * (_resumed_w(snapshot, at) - draws.idle_w)
+        was_w = select(resumes, draws.stopped_w(from_w), was_w)
+    return Raises(at, cap_w, draws.running_w(cap_w) - was_w, quick_w, slow_w, slope_w)
 
 
 def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
@@ -211,14 +214,15 @@ def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:
     """The work that each raise gains, for each watt that it claims in the ramp."""
     at, draws, allocations = raises.servers, snapshot.draws, snapshot.allocations
     low_w, high_w, idle_w = draws.low_w[at], draws.high_w[at], snapshot.inventory.idle_w[at]
-    level_w = level_under_cap_w(
-        low_w, high_w, select(draws.capless[at], high_w, snapshot.cap_w[at])
-    )
+    level_w = draws[at].running_w(np.maximum(snapshot.cap_w[at], draws.knee_w[at]))
     share = np.maximum((level_w - idle_w) / ((low_w + high_w) / 2 - idle_w), 1e-3)
     curves = snapshot.profiles.speed_curves(allocations, at)
     worth = allocations.weight[at] * curves.speed_for_share(share) / (high_w - idle_w)
+    capped = snapshot.run[at] & ~snapshot.throttled[at]
     used = (raises.level_w + 1) / (raises.slow_w + 1)
-    return worth * select(snapshot.run[at], curves.exponent(share) * used, 1 + 1e6 * first[at])
+    return worth * select(
+        capped, curves.exponent(share) * used, 1 + 1e6 * (first[at] & ~snapshot.run[at])
+    )
 
 
 def _with_waiting_ranks(raises: Raises, snapshot: SiteSnapshot, parking: Mask) -> Raises:
@@ -250,6 +254,15 @@ def _above_w(snapshot: SiteSnapshot, last: Ints) -> Floats:
 
 
 def _resumed_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
-    """The most that each can draw under the cap that it has."""
-    most_w = _most_wanted_w(snapshot, at)
-    return select(snapshot.draws.capless[at], most_w, np.minimum(most_w, snapshot.cap_w[at]))
+    """The most that each can draw under the order that it has."""
+    draws = snapshot.draws[at]
+    share = draws.share(snapshot.cap_w[at])
+    share += (1 - share) * draws.left
+    return draws.idle_w + share * (_unthrottled_w(snapshot, at) - draws.idle_w)
+
+
+def _unthrottled_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
+    """The same with no throttle, under a cap that may still be falling."""
+    most_w, falling_w = _most_wanted_w(snapshot, at), snapshot.envelope.changes.falling_cap_w
+    cap_w = np.maximum(snapshot.cap_w[at], falling_w(at, snapshot.now)).astype(np.float32)
+    return select(snapshot.draws.capless[at], most_w, np.minimum(most_w, cap_w))

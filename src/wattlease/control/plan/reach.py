@@ -5,7 +5,7 @@ from wattlease.control.limits import Limit
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 USABLE = 0.7
-"""Of the room over the deepest orders. The rest goes to swings, slices and meters' errors."""
+"""Of the room over the deepest orders. The rest goes to swings and meters' errors."""
 
 
 def is_out_of_reach(limit: Limit, view: SiteSnapshot) -> bool:
@@ -24,5 +24,5 @@ def affordable_w(limit: Limit, view: SiteSnapshot) -> float:
     To favour a job that needs more would pause all the others, and then that job too.
     """
     run = ~(view.allocations.pausable & view.controlled)
-    least_w = view.inventory.total(view.draws.level_w(view.least_cap_w, run), limit.scope)
+    least_w = view.inventory.total(view.draws.level_w(view.floor_w, run), limit.scope)
     return USABLE * max(limit.lowest_w - least_w - view.offset_w(limit.scope), 0.0)

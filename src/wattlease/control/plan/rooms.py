@@ -5,7 +5,7 @@ from typing import NamedTuple
 from wattlease.control.arrays import Mask, excess
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.failed_caps import RiskSums
-from wattlease.control.plan.levels import REPAY_S, Levels
+from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.shedding import Shed
@@ -23,8 +23,6 @@ class LimitRoom(NamedTuple):
     """For rises that take no lease, such as boots and writes: up to where the leader would cut."""
     safe_w: float
     """Up to the level at which the promise could break."""
-    rippled_w: float
-    """By how much the slices' ripple lowers the aim."""
     owed_w: float
     """What was taken from jobs beyond the plan, as cover or for a probe, and must go back."""
     uncovered_w: float = 0.0
@@ -40,14 +38,8 @@ class WantedRises(NamedTuple):
     """By server, as this round has ordered."""
     first: Mask
     """Its resume goes before any other rise: its job is being parked, or is half launched."""
-    measuring: Mask
-    """It is paused in order to see what that gives."""
-    slices_stay: bool
-    """The plan keeps some jobs sliced."""
     fired: bool = False
     """A reserve is firing, and its buyer counts each second in which it gives too much."""
-    pinned: Mask | None = None
-    """The log's ceilings say where its slices lie, so they cannot be shifted yet."""
 
 
 def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> LimitRoom:
@@ -55,7 +47,7 @@ def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> Li
     bounds = confirmed(view, levels.at)
     its = bounds[scope]
     bound_w = its.mean_w
-    lasting_w = shed.settled_w(levels) + _awaited_w(levels, view, shed)
+    lasting_w = shed.settled_w(levels)
     room_w = min(levels.aim_w + levels.band_w - lasting_w, levels.rise_w - bound_w)
     # A cap that is found to have failed counts in full, and the cover for the rest stays.
     room_w = min(room_w, levels.ceiling_w - bound_w - its.retried_caps_w)
@@ -64,7 +56,7 @@ def room_under(levels: Levels, view: SiteSnapshot, shed: Shed, plan: Plan) -> Li
     owed_w = _owed_w(scope, view, shed, plan)
     risk = RiskSums.of(bounds.terms.risks, scope)
     uncovered_w = spare_w + its.failed_caps_w
-    return LimitRoom(scope, room_w, spare_w, safe_w, levels.rippled_w, owed_w, uncovered_w, risk)
+    return LimitRoom(scope, room_w, spare_w, safe_w, owed_w, uncovered_w, risk)
 
 
 def may_be_over(levels: Levels, view: SiteSnapshot, shed: Shed) -> bool:
@@ -83,15 +75,6 @@ def credit_after_j(levels: Levels, view: SiteSnapshot, since: LeaseTime) -> floa
     held_w = its.levels_w + its.offset_w
     under_w = levels.aim_w - levels.owed_w - held_w
     return levels.credit_j + under_w * (view.now - max(since, limit.due))
-
-
-def _awaited_w(levels: Levels, view: SiteSnapshot, shed: Shed) -> float:
-    """What pauses that wait for a long step have yet to give. No rise may borrow against it."""
-    slow = ~shed.run & view.top_run & (view.allocations.pause_s > REPAY_S) & ~view.silent
-    if not slow.any():
-        return 0.0
-    left_w = excess(confirmed(view, levels.at).terms.level_w - shed.level_w())
-    return view.inventory.total(left_w * slow, levels.limit.scope)
 
 
 def _owed_w(scope: int, view: SiteSnapshot, shed: Shed, plan: Plan) -> float:

@@ -14,12 +14,11 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, select
 from wattlease.control.limits import Limit, LimitId, binding
 from wattlease.control.plan.aiming import ChosenPlan, choose
-from wattlease.control.plan.evening import fill_gaps, hold_back, use_spares
 from wattlease.control.plan.launches import half_launched, in_one_go, unlaunched
 from wattlease.control.plan.levels import Levels, aims_w, levels
 from wattlease.control.plan.lowering import Backstops, Falls, backstops_of, falls_of, lower_for
 from wattlease.control.plan.planner import Plan, Planner
-from wattlease.control.plan.raises import MISJUDGED, Raises, wanted_raises
+from wattlease.control.plan.raises import Raises, wanted_raises
 from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
@@ -54,8 +53,6 @@ class Carried(NamedTuple):
     """By limit: the energy by which its window so far has been under the aim."""
     probed_since: Floats
     """By workload: when one of its jobs was first capped, to learn how much that slows it."""
-    uncapped: Mask
-    """By server: it was paused to be measured, so its cap is not lowered as a paused one's is."""
     chosen: ChosenPlan | None
     steadied: Mask | None = None
     """By server: its swing is held down, so that others come back sooner."""
@@ -63,7 +60,7 @@ class Carried(NamedTuple):
     @classmethod
     def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
         never_probed = np.full(len(inventory.site.workloads) + 1, NEVER)
-        return cls(now, {}, never_probed, np.zeros(inventory.count, bool), None)
+        return cls(now, {}, never_probed, None)
 
 
 @dataclass(frozen=True)
@@ -73,11 +70,9 @@ class PlanInput:
     """Those for which shedding has begun, the first due first."""
     parking: ParkingNeeds
     measuring: Mask
-    """Servers to pause, at their present caps, to see what that gives."""
+    """Servers to throttle, to see what that gives."""
     timing: Mask
     """Servers to hold at their lowest caps, to see how soon those bite."""
-    keeps_caps: bool
-    """A reserve's ladder has paused servers, and lower caps would give too much."""
     largest_rise_w: float
     """The largest step that the ramp has room for."""
     carried: Carried
@@ -120,39 +115,44 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     shed.smooth()
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
-    course = _course(given, parking.spared | launching | view.turns.running)
+    spared = parking.spared | launching | view.turns.running
+    course = _course(given, spared)
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
     course = _with_swings_held(view, course, shed)
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
-            shed.bridge(course.planner(), each)
+            shed.bridge(each, spared)
     fired = any(each.limit.slack_w is not None for each in course.wanted)
     raises = wanted_raises(
-        view, course.plan, _far_under(view, course, shed), first, parking.next_up, fired
+        view,
+        course.plan,
+        _far_under(view, course, shed),
+        first,
+        parking.next_up,
+        given.largest_rise_w,
     )
     raises = raises[~(given.measuring | given.timing)[raises.servers]]
     yield
-    _lower(given, course, raises, shed)
+    _lower(given, course, raises, shed, spared)
     yield
     holding = _holding(view, course.plan, shed)
-    uncapped = _hold_for_measuring(given, shed)
+    shed.cap(given.timing)
+    shed.try_throttles(given.measuring)
     falls = falls_of(view, shed)
-    backstops = backstops_of(view, shed, course.plan, uncapped, given.keeps_caps)
+    backstops = backstops_of(view, shed, course.plan)
     rises = WantedRises(
         _without(raises, view, falls, backstops),
         tuple(room_under(each, view, shed, course.plan) for each in course.wanted),
         shed.run,
         first,
-        given.measuring,
-        slices_stay=bool((~course.plan.run & view.draws.sliced & ~shed.run).any()),
         fired=fired,
     )
     promised = (each for each in course.wanted if each.limit.promised)
     over = frozenset(each.limit.id for each in promised if may_be_over(each, view, shed))
     credits_j = _credits_j(given, course.wanted)
-    carried = course.carried._replace(at=view.now, credits_j=credits_j, uncapped=uncapped)
+    carried = course.carried._replace(at=view.now, credits_j=credits_j)
     return RoundPlan(falls, backstops, rises, over, holding, carried)
 
 
@@ -209,25 +209,13 @@ def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:
     return view.units.servers(far)
 
 
-def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed) -> None:
+def _lower(given: PlanInput, course: _Course, raises: Raises, shed: Shed, spared: Mask) -> None:
     view, (goal, wanted, planner, _) = given.view, course
     for each in wanted:
         next_w = _next_w(given, raises, each) + room_to_resume_w(view, each.limit.scope)
-        # A sliced server with a new cap counts as running until that has settled. A firing that is
-        # met would be put in doubt by that, so it takes its room for raises from other servers.
-        met = given.keeps_caps and shed.settled_w(each) <= each.aim_w + each.band_w
-        toward = _with_sliced_caps_kept(goal, view) if met else goal
-        lower_for(each, wanted, next_w, shed, toward, planner)
-    if (view.run & ~shed.run & view.draws.sliced).any():
-        fill_gaps(view, shed, goal, planner())
-        hold_back(view, shed, wanted)
+        lower_for(each, wanted, next_w, shed, goal, planner, spared)
     if wanted:
-        use_spares(view, shed, goal, planner)
         spare_the_unheard(view, shed)
-
-
-def _with_sliced_caps_kept(goal: Plan, view: SiteSnapshot) -> Plan:
-    return replace(goal, cap_w=select(view.draws.sliced & ~view.run, view.cap_w, goal.cap_w))
 
 
 def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
@@ -243,23 +231,6 @@ def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
 def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
     taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.free_high_w))
     return view.inventory.scopes.any_by_hall(goal.priced | taken)
-
-
-def _hold_for_measuring(given: PlanInput, shed: Shed) -> Mask:
-    """Pause and cap what is being measured. Returns the paused servers that keep their caps.
-
-    Such a job is resumed at its old cap afterwards, if the ramp has room for so large a step.
-    """
-    view, uncapped = given.view, given.carried.uncapped
-    if uncapped.any():
-        # Its ranks wait for each other, so the whole job comes back in one step.
-        step_w = view.units.spread(
-            view.units.sum(view.draws.high_w * MISJUDGED - view.draws.rest_w)
-        )
-        uncapped = uncapped & ~view.run & (step_w < given.largest_rise_w) & (not given.limits)
-    shed.cap(given.timing)
-    shed.stop(given.measuring)
-    return uncapped | given.measuring
 
 
 def _without(raises: Raises, view: SiteSnapshot, falls: Falls, backstops: Backstops) -> Raises:

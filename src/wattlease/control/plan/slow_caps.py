@@ -1,8 +1,8 @@
 """Waiting for caps that are known to be slow, where their agents already report them as failed.
 
 An agent checks a cap after the time in the site file, whatever the leader has measured. Jobs that
-are paused in place of such caps are shed on top of them. Most sites give that back in seconds, but
-under a minute's limit it is a fall beyond the drop.
+are throttled in place of such caps are shed on top of them. Most sites give that back in seconds,
+but under a minute's limit it is a fall beyond the drop.
 """
 
 from dataclasses import replace
@@ -14,7 +14,6 @@ from wattlease.control.arrays import Floats, Mask, select
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import STUCK
-from wattlease.model.slices import PERIOD_S
 
 UNDER_WAY = 0.25
 """A cap is taken to work once its reading has come this share of the way down to it."""
@@ -36,7 +35,7 @@ def with_slow_caps_working(view: SiteSnapshot, limits: list[Limit]) -> SiteSnaps
 
 
 def is_too_soon_for_slow_caps(limit: Limit, view: SiteSnapshot) -> bool:
-    """Whether it never had the time to wait for them, so that pauses should go first."""
+    """Whether it never had the time to wait for them, so that throttles should go first."""
     timing, ratings = view.inventory.site.timing, view.ratings
     wait_s = ratings.meter_lag_s + timing.failover_s + timing.reach_s + ratings.pause_settle_s
     given_s = min(limit.notice_s + limit.due - limit.start, limit.known_s)
@@ -50,12 +49,11 @@ def _are_awaited(view: SiteSnapshot) -> bool:
 
 
 def _fallback_s(view: SiteSnapshot) -> Floats:
-    """By server: how long it would take to make up for its cap, by a pause or by other caps."""
-    timing, allocations = view.inventory.site.timing, view.allocations
+    """By server: how long it would take to make up for its cap, by a throttle or by other caps."""
+    timing = view.inventory.site.timing
     caps_s = quick_s(timing, view.ratings)
-    pause_s = timing.reach_s + np.maximum(allocations.pause_s, view.ratings.pause_settle_s)
-    pause_s = np.minimum(pause_s + PERIOD_S * view.draws.sliced, caps_s)
-    return select(allocations.pausable, pause_s, caps_s)
+    throttle_s = timing.reach_s + view.ratings.pause_settle_s + view.draws.lag_s
+    return select(view.throttles, np.minimum(throttle_s, caps_s), caps_s)
 
 
 def _under_way(view: SiteSnapshot) -> Mask:
@@ -65,4 +63,5 @@ def _under_way(view: SiteSnapshot) -> Mask:
     misread = 2 * (ratings.meter_bias + ratings.meter_noise)
     fallen: Mask = (draw_w > 0) & (draw_w < low_w * (1 - misread))
     fallen &= low_w - draw_w > UNDER_WAY * (low_w - view.cap_w)
+    fallen &= ~view.throttled
     return fallen & view.draws.capless & view.controlled & view.running & (view.flags & STUCK == 0)

@@ -25,15 +25,14 @@ def with_uncapped_at_peak(view: SiteSnapshot) -> SiteSnapshot:
 def room_to_resume_w(view: SiteSnapshot, scope: int) -> float:
     """What the largest paused one needs beyond its own draw. Few of a gang's caps fail together.
 
-    Its cap may turn out to have failed, and its slices no longer fill the gaps between others. On
-    a small site that is more than a limit's slack, so its resume could otherwise wait for ever.
+    Its cap may turn out to have failed. On a small site that is more than a limit's slack, so its
+    resume could otherwise wait for ever.
     """
     if not (waiting := view.turns.running & ~view.run).any():
         return 0.0
     inventory, units = view.inventory, view.units
     failed_w = units.sum_within((inventory.peak_w - inventory.min_cap_w) * waiting, scope)
-    slice_w = (inventory.min_cap_w - inventory.idle_w) * view.draws.duty * waiting
-    return float((failed_w / np.sqrt(units.size) + units.sum_within(slice_w, scope)).max())
+    return float((failed_w / np.sqrt(units.size)).max())
 
 
 def with_room_to_resume(present: Levels, view: SiteSnapshot) -> Levels:

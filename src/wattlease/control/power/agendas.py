@@ -55,9 +55,8 @@ class AgendaSource:
         """The agendas by which an offer's request may be judged, the present one last.
 
         An offer must outlast the starts, boots and failed checks of caps that are imminent. It may
-        not count on them either, and they can lower a floor: a start can fill a gap in the slices,
-        and one failed cap can take a whole server off the cover for the others. So it is the least
-        that any of these gives.
+        not count on them either, and they can lower a floor: one failed cap can take a whole
+        server off the cover for the others. So it is the least that any of these gives.
         """
         agendas, waking = [self.current(snapshot)], snapshot.allocations.waking
         floor_cache = agendas[0].floor_cache
@@ -110,11 +109,12 @@ def _on_trial(snapshot: SiteSnapshot) -> Mask:
     inventory, slow = snapshot.inventory, has_slow_cap(snapshot)
     unproved = snapshot.envelope.changes.proved_cap_w > snapshot.cap_w
     biting = snapshot.has_job & snapshot.run & (snapshot.cap_w < snapshot.draws.low_w)
+    biting &= ~snapshot.throttled
     tried = biting & unproved & ~snapshot.verified
     failing, others = tried & slow, np.flatnonzero(tried & ~slow & ~snapshot.draws.capless)
     if len(others):
         draws, chance = snapshot.draws, float(failed_cap_chance(snapshot.ratings, 0.0))
-        runs = np.where(snapshot.allocations.pausable, draws.running_share, 1.0)
+        runs = draws.share(snapshot.floor_w)
         cost_w = ((draws.high_w - inventory.min_cap_w) * runs)[others]
         worst = np.argsort(-cost_w, kind="stable")[: likely_failures(chance * (cost_w > 0).sum())]
         failing[others[worst[cost_w[worst] > 0]]] = True

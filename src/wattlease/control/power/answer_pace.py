@@ -3,7 +3,7 @@
 An acceptance must come before the deadline, and only once servers have answered their orders.
 Relays carry those at a limited pace, which the leader measures. Where that is too slow for all the
 servers, an event goes by those that give the most: an offer counts only them, and they are the
-first to be paused.
+first to be floored.
 """
 
 import numpy as np
@@ -30,8 +30,7 @@ class SlowAnswers:
     def note(self, table: ServerTable, asked_at: LeaseTime, due: LeaseTime, now: LeaseTime) -> None:
         """An event is about to be answered."""
         if now - asked_at > SLOW_S and due - asked_at <= QUICK_DEADLINE_S:
-            # Such an event is met by pauses.
-            answered = np.count_nonzero(table.acknowledged(np.flatnonzero(~table.run)))
+            answered = np.count_nonzero(table.acknowledged(np.flatnonzero(table.throttled)))
             self.at, self.per_s = now, answered / (now - asked_at)
 
 
@@ -47,8 +46,8 @@ def beyond_reach(
     if answers >= inventory.count:
         return np.zeros(inventory.count, bool)
     inside = inventory.within(scope)
-    fall_w = draws.running_w(inventory.peak_w) - draws.stopped_w(inventory.peak_w)
-    each_w = units.sum(fall_w * (view.allocations.pausable & inside)) / units.size
+    fall_w = draws.running_w(inventory.peak_w) - draws.running_w(view.floor_w)
+    each_w = units.sum(fall_w * (view.throttles & inside)) / units.size
     rows = np.flatnonzero(units.within(scope))
     rows = rows[np.argsort(-each_w[rows], kind="stable")]
     late = np.zeros(units.count, bool)

@@ -151,7 +151,7 @@ class Arrivals:
             known = min(servers) >= 0 and job.spec.workload in site.workload_named
             if known and taken.isdisjoint(servers):
                 taken.update(servers)
-                arrivals.append(Arrival(job.spec, servers, stop=job.stop))
+                arrivals.append(Arrival(job.spec, servers))
         return arrivals
 
 
@@ -180,7 +180,7 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         if request.shares and request.server_share:
             tenants[request.workload] += request.servers * request.server_share
         elif request.shares:
-            hosts = np.flatnonzero((fits & allocations.pausable)[units.parts.heads])
+            hosts = np.flatnonzero((fits & (allocations.least_share < 1))[units.parts.heads])
             hosts = hosts[_widest(units.of_part[hosts], units.size, joined)[: request.servers]]
             joined[units.of_part[hosts]] = True
             places.append(units.parts.heads[hosts])
@@ -209,13 +209,13 @@ def _thinly_spread(
 ) -> Iterator[Arrival]:
     """`tenants` are in servers' worth, by workload.
 
-    They cost most if every sliced server gets a little, as one that gets much is held by its cap.
+    They cost most if every throttled server gets a little, as a cap holds one that gets much.
     """
     inventory, draws = snapshot.inventory, snapshot.draws
     for workload, servers in tenants.items():
         kind = inventory.type_index[inventory.site.workload_named[workload].server_type]
-        gives = draws.stopped_w(inventory.min_cap_w) < draws.running_w(inventory.min_cap_w) - 1
-        gives &= snapshot.allocations.pausable & inventory.within(scope)
+        gives = draws.running_w(draws.floor_w) < draws.running_w(inventory.min_cap_w) - 1
+        gives &= inventory.within(scope)
         alike = gives & (inventory.type == kind)
         if len(hosts := np.flatnonzero(alike if alike.any() else gives)):
             yield Arrival(JobSpec(workload), hosts.tolist(), share=servers / len(hosts))

@@ -37,7 +37,7 @@ def unhurried(limit: Limit, view: SiteSnapshot) -> Limit:
     """With so much slack no cover is shed for it, and with a whole lead caps have time to act.
 
     Only its mean over many seconds counts. So its window has long been open, and needs no room for
-    a ripple or a swing, which would move its aim with each job that is sliced.
+    a swing, which would move its aim with each job that is lowered.
     """
     site = view.inventory.site
     due = view.now + lead_s(site.timing, site.ratings)
@@ -130,8 +130,7 @@ def are_many(silent: Mask, view: SiteSnapshot) -> bool:
 def reachable_w(limit: Limit, view: SiteSnapshot) -> float:
     """Where its scope would be when it is due, if every server that answers gave all it can."""
     shed = Shed(view)
-    shed.cap(obeying := view.controlled & ~view.inventory.shadow)
-    shed.stop(obeying)
+    shed.floor(view.controlled & ~view.inventory.shadow)
     return shed.settled_w(levels(limit, view))
 
 

@@ -1,6 +1,6 @@
 """Keeping the logged `Ceilings` true and close, on a site with `ramp_mw_per_min`.
 
-A longer grace, a raise or a shift of slices waits until the log allows it. Every few seconds the
+A longer grace or a raise waits until the log allows it. Every few seconds the
 ceilings are brought down to what the servers may really hold. With no limit near and few servers
 silent, nothing would be shed for want of them, so the log then has none and nothing waits.
 """
@@ -18,6 +18,7 @@ from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import CeilingsLifted, CeilingsSet
+from wattlease.model.leases import OVER_THROTTLE
 from wattlease.model.minute_ramp import MOST_GRACE_S
 
 RENEW_S = 5.0
@@ -39,15 +40,13 @@ class CeilingKeeper:
         self._granted: Ceilings | None = None
         """What the servers held at that time."""
         self._asked_at = np.full(len(server_table.run), LONG_AGO)
-        """By server: when a raise or a shift was last wanted."""
+        """By server: when a raise was last wanted."""
         self._logging, self._renewed_at, self._looked_at = False, LONG_AGO, LONG_AGO
 
     def tick(self, view: SiteSnapshot, graces: Graces, limit_is_near: bool) -> None:
         allowed = self._allowed
         if allowed and (self._server_table.rise_cap_w > allowed.cap_w).any():
             raise ValueError("a raise is higher than the log allows")
-        if allowed and not self._logging:  # An order can land long after it was given up.
-            self.unpin(np.flatnonzero(allowed.shift_s != view.envelope.standing.shift_s), view)
         needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
         if self._logging:
             return
@@ -73,7 +72,6 @@ class CeilingKeeper:
         raises, allowed = planned.rises.raises, self._allowed
         if allowed is None:
             return planned
-        planned = replace(planned, rises=planned.rises._replace(pinned=~allowed.run))
         if not len(raises.servers):
             return planned
         wanted = _nothing(view)
@@ -84,13 +82,6 @@ class CeilingKeeper:
         waits = np.logical_or.accumulate(np.isin(rows, rows[wanted.above(allowed)[raises.servers]]))
         return replace(planned, rises=planned.rises._replace(raises=raises[~waits]))
 
-    def unpin(self, servers: Ints, view: SiteSnapshot) -> None:
-        """Have the log count these as running, which covers their slices wherever they lie."""
-        if self._allowed and not self._allowed.run[servers].all():
-            wanted = _nothing(view)
-            wanted.run[servers] = True
-            self._ask_for(wanted, view)
-
     def _follow_steps(self, view: SiteSnapshot, graces: Graces) -> None:
         """Log a large fall as soon as it has settled, or a successor would shed as much again."""
         if not (allowed := self._allowed) or view.now < self._looked_at + LOOK_S:
@@ -100,7 +91,6 @@ class CeilingKeeper:
         lower = allowed._replace(
             cap_w=np.where(calm, present.cap_w, allowed.cap_w),
             run=np.where(calm, present.run, allowed.run),
-            shift_s=np.where(calm, present.shift_s, allowed.shift_s),
         )
         before_w, after_w = (view.draws.level_w(x.cap_w, x.run).sum() for x in (allowed, lower))
         if before_w - after_w > ramp_limit.usual_move_w(view.inventory.site):
@@ -117,23 +107,20 @@ class CeilingKeeper:
         return settled.combined(self._wanted or settled, np.maximum)
 
     def _present(self, view: SiteSnapshot, graces: Graces) -> Ceilings:
-        """A successor would not know that a cap has failed, or whether a shift has landed.
-
-        So a failed cap is no ceiling, and a server counts as running while it is being shifted.
-        """
+        """A successor would not know that a cap has failed, so a failed cap is no ceiling."""
         timing, allocations = view.inventory.site.timing, view.allocations
         uncapped = view.draws.capless | view.inventory.shadow
         left_s = view.lapse_at - timing.lease_s - timing.guard_s - view.now
         left_s = np.where(uncapped, graces.longest_s, left_s)
         grace_s = _with_spare_s(np.clip(left_s, graces.extra_s, graces.longest_s))
         rise_cap_w = self._server_table.rise_cap_w
+        uncapped = uncapped | (view.flags & OVER_THROTTLE != 0)
         cap_w = np.maximum(np.where(uncapped, view.inventory.peak_w, view.top_cap_w), rise_cap_w)
         run = view.top_run | (rise_cap_w > 0) | ~allocations.pausable | view.inventory.shadow
         standing = view.envelope.standing
-        run |= self._server_table.shifts.under_way(standing.heard)
         unheard_s = _with_spare_s(np.clip(view.now - standing.heard, 1, MOST_GRACE_S))
         instances = allocations.number, allocations.token
-        return Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances, standing.shift_s)
+        return Ceilings(grace_s, np.ceil(cap_w), run, unheard_s, *instances)
 
     def _ask_for(self, wanted: Ceilings, view: SiteSnapshot) -> None:
         self._wanted = wanted.combined(self._wanted or wanted, np.maximum)
@@ -166,8 +153,8 @@ def _nothing(view: SiteSnapshot) -> Ceilings:
     """Ceilings that allow nothing, for the present instances."""
     count, jobs = view.inventory.count, view.allocations
     none = np.zeros(count, np.uint16), np.zeros(count, np.float32), np.zeros(count, bool)
-    unheard_s, shift_s = np.zeros(count, np.uint16), np.zeros(count, np.float32)
-    return Ceilings(*none, unheard_s, jobs.number, jobs.token, shift_s)
+    unheard_s = np.zeros(count, np.uint16)
+    return Ceilings(*none, unheard_s, jobs.number, jobs.token)
 
 
 def _with_spare_s(grace_s: Floats) -> Ints:

@@ -42,10 +42,7 @@ def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) 
     )
     arrivals = Arrivals(allocations, seen.now)
     was = present.floor_cache
-    let_in = [
-        x._replace(stop=None) if allocations.voids_stop(x.spec.workload) else x
-        for x in _renumbered(was.arrivals(WHOLE_SITE), old, site)
-    ]
+    let_in = list(_renumbered(was.arrivals(WHOLE_SITE), old, site))
     kept_on = snapshot.allocations.drained.copy()
     if was.kept_on is not None:
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]

@@ -2,10 +2,9 @@
 
 from functools import cached_property
 
-from wattlease.control import ramp_limit
 from wattlease.control.arrays import Mask, excess
 from wattlease.control.bounds import cover
-from wattlease.control.bounds.allowances import chance_cover_w, swings_within_w
+from wattlease.control.bounds.allowances import swings_within_w
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.save_dips import SaveDips
@@ -14,8 +13,6 @@ from wattlease.control.power.spills import NO_SPILL, Spill
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.site import TARGET_SLACK
-from wattlease.model.slices import PERIOD_S
 from wattlease.model.timing import LeaseTime
 
 OVERSHOOT = 0.01
@@ -27,7 +24,7 @@ SLOWER_S = 1.0
 
 
 def least_warning_s(inventory: Inventory) -> float:
-    """With less, an event may find its caps late and pause every job, which leaves no reserve."""
+    """With less, an event may find its caps late and floor every job, which leaves no reserve."""
     return quick_s(inventory.site.timing, inventory.ratings) + SLOWER_S
 
 
@@ -71,9 +68,7 @@ class Depths:
         if (drop_w := self.load_w(limit.scope) - lowest_w) <= 0 and lowest_w >= limit.baseline_w:
             return lowest_w
         quick = min(limit.due - limit.start, limit.known_s) < self._lapse_s
-        # The ripple's peaks must fit in the limit's slack, or the mean is held lower by the rest.
-        under_w = self.lumps_w + max(self._part_ripple_w - TARGET_SLACK * lowest_w, 0.0)
-        under_w += self._late_caps_w(limit.scope)
+        under_w = self.lumps_w + self._late_caps_w(limit.scope)
         return lowest_w - OVERSHOOT * max(drop_w, 0.0) - self.unreturned_w * quick - under_w
 
     def taken_w(self, scope: int, level_w: float) -> float:
@@ -93,7 +88,7 @@ class Depths:
         return self._spills[scope]
 
     def _late_caps_w(self, scope: int) -> float:
-        """Slow caps are taken to have failed, so jobs are paused for them. Then they land too."""
+        """Slow caps are taken to have failed, so jobs are throttled instead. Then they land too."""
         if scope not in self._lates_w:
             capped_w = excess(self.floor_cache.unheld_w - self._inventory.min_cap_w)
             late_w = capped_w * has_slow_cap(self._snapshot)
@@ -127,17 +122,3 @@ class Depths:
         return largest_w + swings_within_w(
             snapshot, units.sum(excess(snapshot.free_high_w - draws.low_w)) / 2, WHOLE_SITE
         )
-
-    @cached_property
-    def _part_ripple_w(self) -> float:
-        """How far slices may peak over their mean, when a limit needs only some jobs sliced.
-
-        Phases are chosen so that all the jobs together are even. A part chosen by price is not.
-        """
-        snapshot, inventory = self._snapshot, self._inventory
-        pulses = snapshot.draws.pulses(snapshot.units, inventory.min_cap_w, snapshot.has_job)
-        duty = pulses.length_s / PERIOD_S
-        # In any instant a job is in its slice by the chance `duty`, and is in the part by a half.
-        plain_w, variance = (float((pulses.height_w**n * duty * (1 - duty)).sum()) for n in (1, 2))
-        by_chance_w = float(chance_cover_w(plain_w, variance / 4))
-        return min(by_chance_w, ramp_limit.most_ripple_w(inventory.site))

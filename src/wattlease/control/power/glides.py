@@ -152,14 +152,13 @@ class Glides:
         return ahead
 
     def _end_w(self, limit: Limit, view: SiteSnapshot) -> float:
-        """Where its scope will be held. Slices that are still to begin need room for a ripple."""
+        """Where its scope will be held. The swings under that plan need their room."""
         its = levels(limit, view)
         if limit.identity not in self._unders_w:
             spared = view.allocations.leaving
             planner = Planner(view, its.at, [limit.scope], spared=spared)
             chosen = choose(view, planner, [its], spared)
-            ripple_w = max(planner.ripple_w(chosen.plan, limit.scope), its.ripple_w)
-            under_w = limit.target_w - its.under(view, chosen.swings_w, ripple_w).aim_w
+            under_w = limit.target_w - its.under(view, chosen.swings_w).aim_w
             self._unders_w[limit.identity] = view.now, under_w
         return min(its.aim_w, limit.target_w - self._unders_w[limit.identity][1])
 

@@ -1,6 +1,6 @@
 """How a site with `ramp_mw_per_min` would reach its booked targets if it lost its leader now.
 
-Two things lower it then: leases that end, and the stairs in which relays pause jobs. They share one
+Two things lower it then: leases that end, and the stairs in which relays floor jobs. They share one
 pace. Each target's stairs come as late as they can, and the leases end in the time that is left,
 those that a target needs first.
 """
@@ -34,7 +34,7 @@ def flights(limits: Iterable[Limit], view: SiteSnapshot) -> dict[LimitId, Flight
     """For those that caps alone would not meet. Relays know of no racks."""
     site, found = view.inventory.site, dict[LimitId, Flight]()
     pace_w, pausing_w = ramp_limit.fall_pace_w_per_s(site), paused_w(view) * view.controlled
-    pausing_w, capping_w = pausing_w * view.allocations.pausable, capped_w(view) * view.controlled
+    capping_w = capped_w(view) * view.controlled
     last_s = quick_s(site.timing, view.ratings) + site.timing.failover_s
     later: list[tuple[Limit, LeaseTime]] = []
     for limit in sorted((x for x in limits if x.rack_hall is None), key=lambda x: -x.due):
@@ -63,14 +63,14 @@ def is_sudden(fall_w: float, limit: Limit, view: SiteSnapshot) -> bool:
 
 def capped_w(view: SiteSnapshot) -> Floats:
     """What its lowest cap takes from each server."""
-    level_w = view.draws.level_w
-    return excess(level_w(view.cap_w, view.run) - level_w(view.least_cap_w, view.run))
+    capped_w = view.draws.level_w(np.minimum(view.cap_w, view.least_cap_w), view.run)
+    return excess(view.draws.level_w(view.cap_w, view.run) - capped_w)
 
 
 def paused_w(view: SiteSnapshot) -> Floats:
-    """What a pause takes from each running server, once it has its lowest cap."""
-    cap_w = view.inventory.min_cap_w
-    return excess(view.draws.running_w(cap_w) - view.draws.stopped_w(cap_w)) * view.run
+    """What its throttle takes from each running server, once it has its lowest cap."""
+    capped_w = view.draws.running_w(np.minimum(view.cap_w, view.least_cap_w))
+    return excess(capped_w - view.draws.running_w(view.floor_w)) * view.run
 
 
 def busy_times_s(each: Iterable[Flight], since: LeaseTime) -> tuple[Floats, Floats]:

@@ -8,12 +8,12 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.groups import Groups
+from wattlease.control.servers.draw_models import floors_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
-from wattlease.model.stop_curves import StopMeasure
+from wattlease.model.leases import PULSES
 from wattlease.model.timing import LeaseTime
 
 ENDING_S = 90.0
@@ -30,12 +30,8 @@ class Arrival(NamedTuple):
     spec: JobSpec
     servers: list[int]
     ends_at: LeaseTime = NEVER
-    phase_s: float = np.nan
-    """Where its slices will begin, if that has been chosen."""
-    stop: StopMeasure | None = None
-    """What its stop gave, if it has run before and was measured."""
     share: float = 0.0
-    """If set, it only joins the jobs on these servers, as an unsliced tenant of this size."""
+    """If set, it only joins the jobs on these servers, as a tenant that may not be slowed."""
     running: bool = False
     """It is no new job. Those on these servers stay as they are, but go on until `ends_at`."""
 
@@ -58,13 +54,13 @@ class Load:
     """It is the leader that ends its job then, which takes an order."""
     weight: Floats
     full_speed: Mask
+    least_share: Floats
+    may_pulse: Mask
     pausable: Mask
     movable: Mask
     parkable: Mask
-    pause_s: Floats
     save_s: Floats
     checkpoint_gb: Floats
-    duty: Floats
     saves_fail: Mask
     saves: Mask
 
@@ -77,7 +73,7 @@ class Load:
         traits["save_s"] = allocations.save_s * ~allocations.stopping
         return cls(
             units=snapshot.units,
-            draws=replace(snapshot.draws, rest_w=rest_w, empty=np.zeros(inventory.count, bool)),
+            draws=replace(snapshot.draws, rest_w=rest_w, still=np.zeros(inventory.count, bool)),
             busy=snapshot.has_job | snapshot.running,
             sleepable=snapshot.switchable,
             paused=snapshot.has_job & ~snapshot.run & ~allocations.stopping,
@@ -133,9 +129,9 @@ class Load:
         return load._with_jobs(jobs, snapshot)
 
     def _with_tenant(self, tenant: Arrival) -> "Load":
-        at, left = tenant.servers, self.draws.stop.left.copy()
+        at, left = tenant.servers, self.draws.left.copy()
         left[at] = np.minimum(left[at] + tenant.share, 1)
-        return replace(self._prolonged(tenant), draws=self.draws.beside_unsliced(left))
+        return replace(self._prolonged(tenant), draws=replace(self.draws, left=left))
 
     def _prolonged(self, arrival: Arrival) -> "Load":
         at, ends_at = arrival.servers, self.ends_at.copy()
@@ -148,19 +144,15 @@ class Load:
         servers: list[int] = []
         labels: list[int] = []
         rows: list[tuple[float, ...]] = []
-        stops: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at, phase_s, measure, *_ in arrivals:
+        for spec, its_servers, ends_at, *_ in arrivals:
             workload = inventory.workload_index[spec.workload]
             span_w = snapshot.profiles.new_span_w(workload)
-            stop = snapshot.allocations.stops.of(measure, spec.pause == "slice")
-            stops += [stop.values] * len(its_servers)
             labels += [len(servers)] * len(its_servers)
             servers += its_servers
             rows += [
                 (
                     its_servers[0],
                     ends_at,
-                    phase_s,
                     not spec.external,
                     *span_w,
                     *traits_of(spec, site),
@@ -169,20 +161,9 @@ class Load:
         if not servers:
             return self
         at: Ints = np.array(servers)
-        heads, ends_at_s, phases_s, native, low_w, high_w, *traits = np.array(rows).T
+        heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
-        draws = self.draws
-        curve = np.array(draws.stop)
-        curve[:, at] = np.transpose(stops)
-        draws = replace(
-            draws,
-            stop=StopCurve(*curve),
-            low_w=draws.low_w.copy(),
-            high_w=draws.high_w.copy(),
-            duty=new["duty"],
-            phase_s=draws.phase_s.copy(),
-        )
-        draws.phase_s[at] = phases_s
+        draws = replace(self.draws, low_w=self.draws.low_w.copy(), high_w=self.draws.high_w.copy())
         # Our own job takes its servers over, though one may still seem busy with the last.
         shared = self.busy[at] & (native == 0)
         split = self.busy[heads.astype(int)] & (native == 0)
@@ -201,7 +182,9 @@ class Load:
         tied = np.isin(units.head, units.head[at[shared]]) & (units.head >= 0)
         for name in ("pausable", "movable", "parkable"):
             new[name][tied] = False
-        return Load(units, draws, **new)
+        pulses = snapshot.flags[at] & PULSES != 0
+        new["least_share"][at[pulses & ~new["may_pulse"][at]]] = new["least_share"][tied] = 1
+        return Load(units, replace(draws, floor_w=floors_w(inventory, new["least_share"])), **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""
@@ -212,6 +195,7 @@ class Load:
             draws=replace(self.draws, low_w=inventory.peak_w, high_w=inventory.peak_w),
             busy=~nowhere,
             sleepable=nowhere,
+            least_share=np.ones_like(self.least_share),
             pausable=nowhere,
             parkable=nowhere,
         )

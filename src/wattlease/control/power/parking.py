@@ -7,9 +7,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
 from wattlease.control.bounds.cover import stepwise_cover_w
 from wattlease.control.power.load import Load
-from wattlease.control.power.ripple_cover import RippleCover
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.slices import PERIOD_S
 
 MOST_LEAVING = 1000
 """Jobs that are being checkpointed to leave, at one time."""
@@ -19,10 +17,6 @@ LEAST_GB = 1e-9
 """A checkpoint that is declared empty still needs two stores that can take it."""
 PROMPT_S = 1.0
 """Jobs that begin a checkpoint within this take turns at the storage. Others are asked at once."""
-TALL_S = 0.5
-"""Slices that take this much of the ramp's time to end leave no room beside their own ripple."""
-RELEASE_TURN_S = PERIOD_S
-"""Such a job is released at one good moment of the slices' period."""
 DELAY_CLASSES_S = (5.0, 15.0, 45.0, 135.0, 405.0)
 """One slow job delays all after it, so jobs are sorted by these before anything else."""
 
@@ -42,20 +36,6 @@ def _totals(values: Floats) -> Floats:
     return np.append(0.0, np.cumsum(values))
 
 
-def _resumes_s(load: Load, by_server_s: Floats, rows: Ints) -> Floats:
-    """How long the ramp takes to resume the first so many of these jobs.
-
-    Where most slices are tall, they end one job a turn, in whatever order keeps the rest even. So
-    a sliced job may have to wait for all of them, in any hall.
-    """
-    each_s, sliced = load.units.sum(by_server_s), load.draws.sliced[load.units.heads]
-    tall = sliced & (each_s > TALL_S)
-    if each_s[tall].sum() <= each_s[sliced & ~tall].sum():
-        return _totals(each_s[rows])
-    waits = _totals((each_s * sliced)[rows]) > 0
-    return _totals((each_s * ~tall)[rows]) + waits * np.maximum(each_s[tall], RELEASE_TURN_S).sum()
-
-
 class Parking:
     """Element `k` of each array is for the first `k` jobs parked, and every empty server off."""
 
@@ -68,9 +48,8 @@ class Parking:
         other_w: float,
         reached_w: Floats,
         cut_w: Floats,
-        ripple: RippleCover | None,
     ) -> None:
-        """`other_w` is the floor with nothing parked, less its cover for cuts and for ripple."""
+        """`other_w` is the floor with nothing parked, less its cover for cuts."""
         inventory, units, heads = snapshot.inventory, load.units, load.units.heads
         self._units, self._silent, self._budget = units, snapshot.silent, inventory.silent_budget
         sleepable = load.sleepable & inside
@@ -108,8 +87,6 @@ class Parking:
         off = (emptied_w > 0) | (load.draws.rest_w < inventory.idle_w)
         boots_w = np.append(boot_w[off].max(initial=0), boot_w[self.heads])
         levels_w += np.maximum(self._cover_w(rows, able, usual_w), np.maximum.accumulate(boots_w))
-        if ripple:
-            levels_w += ripple.after_parking_w(rows, levels_w, units.size[rows], self._budget)
         self.power_w = np.minimum.accumulate(levels_w)
         self._rising_w = -self.power_w
         # Jobs that cannot save, or are past the stores' sure room, are tried but back no promise.
@@ -121,9 +98,9 @@ class Parking:
         self.work_s = _totals((storage_s + rise_s)[rows])
         self.work_s[1:] += np.maximum.accumulate(delay_s[rows])
         resume_s = (inventory.min_cap_w - inventory.idle_w) / rates.ramp_w_per_s
-        self.resume_s = _resumes_s(load, resume_s * load.paused, rows)
+        self.resume_s = _totals(units.sum(resume_s * load.paused)[rows])
         """A paused job must run to checkpoint. This is the ramp's time for those paused now."""
-        self.resume_all_s = _resumes_s(load, resume_s * load.busy, rows)
+        self.resume_all_s = _totals(units.sum(resume_s * (load.paused | load.pausable))[rows])
 
     def needed(self, target_w: float) -> int:
         """How many jobs it takes to reach a target; all that help, if it cannot be reached."""

@@ -5,17 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Mask
-from wattlease.control.frozen import alias
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
-from wattlease.control.power.measurable import measurable, resume_steps_w
-from wattlease.control.power.parking import Rates
-from wattlease.control.ramp.book import SUSTAINED
-from wattlease.control.servers.draw_models import declared_swing
+from wattlease.control.servers.draw_models import declared_swing, floors_w
 from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.stops import StopCurve
+from wattlease.model.leases import NO_THROTTLE
 from wattlease.model.spoken import watts
 
 
@@ -23,14 +17,14 @@ class WouldBeFirm(NamedTuple):
     drop_w: float
     limited_by: str
     unmeasured_w: float
-    """The part of the drop that rests on stops and caps that have yet to be measured."""
+    """The part of the drop that rests on caps and throttles that have yet to be measured."""
 
     @classmethod
     def of(cls, as_it_stands: Admission, once_measured: Admission) -> "WouldBeFirm":
         drop_w, limited_by = once_measured.offer()
         if (unmeasured_w := drop_w - as_it_stands.offer().drop_w) < 1:
             return cls(drop_w, limited_by, 0.0)
-        caveat = f"{watts(unmeasured_w)} of this drop rests on stops and caps not yet measured"
+        caveat = f"{watts(unmeasured_w)} of this drop rests on caps and throttles not yet measured"
         return cls(drop_w, f"{limited_by}; {caveat}", unmeasured_w)
 
 
@@ -51,30 +45,20 @@ def under_control(agenda: Agenda) -> Agenda:
         declared_swing(snapshot.profiles, allocations), (seen.low_w, seen.high_w)
     )
     low_w, high_w = np.where(freed, (low_w, high_w), (draws.low_w, draws.high_w))
-    draws = replace(draws, low_w=low_w, high_w=high_w)
+    floor_w = floors_w(inventory, allocations.least_share)
+    draws = replace(draws, low_w=low_w, high_w=high_w, floor_w=floor_w)
     view = replace(snapshot, inventory=inventory, allocations=allocations, units=units, draws=draws)
     kept_on = agenda.floor_cache.kept_on
     kept_on = None if kept_on is None else (kept_on & ~shadow) | allocations.drained
     return agenda.under(replace(agenda.floor_cache, snapshot=view, kept_on=kept_on))
 
 
-def once_measured(agenda: Agenda, servers: Mask | None = None) -> Agenda:
-    """With every type's caps timed, and the stops measured of the jobs on these servers, or all."""
-    floors = agenda.floor_cache
-    among = floors.snapshot.has_job if servers is None else servers
-    return agenda.under(replace(floors, snapshot=_measured(floors.snapshot, among, floors.rates)))
-
-
-def _measured(snapshot: SiteSnapshot, servers: Mask, rates: Rates) -> SiteSnapshot:
-    allocations, inventory = alias(snapshot.allocations), alias(snapshot.inventory)
-    units, heads = snapshot.units, snapshot.units.parts.heads
-    able = measurable(snapshot, resume_steps_w(snapshot), rates.ramp_w_per_s / SUSTAINED)
-    jobs = (able & units.pausable)[units.of_part] & allocations.stops.unknown & servers[heads]
-    workload, sliced = allocations.workload[heads], allocations.duty[heads] > 0
-    allocations.stops = allocations.stops.foreseen(jobs, workload, sliced)
-    inventory.untimed = np.zeros(inventory.count, bool)
-    curve = StopCurve(*map(units.parts.spread, allocations.stops.by_job))
-    curve = curve._replace(left=np.maximum(curve.left, allocations.unsliced_share))
-    stop = StopCurve(*np.where(units.parts.servers(jobs), curve, snapshot.draws.stop))
-    draws = replace(snapshot.draws, stop=stop)
-    return replace(snapshot, inventory=inventory, allocations=allocations, draws=draws)
+def once_measured(agenda: Agenda) -> Agenda:
+    """With every type's caps and throttle seen to do what the site file says."""
+    snapshot = agenda.floor_cache.snapshot
+    inventory, draws = snapshot.inventory.with_throttles_as_rated(), snapshot.draws
+    gives = snapshot.inventory.untried & (snapshot.flags & NO_THROTTLE == 0) & ~draws.blind
+    left = np.where(gives, snapshot.allocations.unsliced_share, draws.left)
+    draws = replace(draws, left=left, dip=inventory.dip)
+    view = replace(snapshot, inventory=inventory, draws=draws)
+    return agenda.under(replace(agenda.floor_cache, snapshot=view))

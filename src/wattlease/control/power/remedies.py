@@ -7,9 +7,11 @@ class Remedy(StrEnum):
     EASE_BOOKING = "choose another time, or ease the booking that is in the way"
     RESTART_ADAPTER = "restart the scheduler's adapter"
     TAKE_CONTROL = "put more servers under control"
-    ALLOW_PAUSES = "let more jobs be paused, await any unmeasured stops, or allow a longer deadline"
+    ALLOW_THROTTLES = (
+        "let more jobs be throttled, await untried throttles, or allow a longer deadline"
+    )
     GIVE_NOTICE = "give more notice, so that jobs which checkpoint can be parked"
-    DEEPEN_PAUSES = "let paused jobs run less of the time, or switch off idle servers"
+    DEEPEN_THROTTLES = "lower jobs' least_run, or switch off idle servers"
 
     def before(self, causes: str) -> str:
         return f"for more, {self.value}; {causes}"

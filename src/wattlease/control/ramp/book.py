@@ -71,7 +71,7 @@ class _Page:
         self.usable_w = self.limit_w - unseen_caps.slack_w(site, self.limit_w)
         self.forecast = Forecast(self.span_s, _settling(site.ratings), now)
 
-    def rooms_w(self, swings: Swings, ripple_w: float) -> Floats:
+    def rooms_w(self, swings: Swings) -> Floats:
         """What these leave for ordered rises: a row for each case, and a column for each swing."""
         limit_w, wild_w = self.limit_w, swings.wild_w
         # The least pace is smooth in the swing, so that a meter's error changes it little.
@@ -80,7 +80,7 @@ class _Page:
         usual_w = np.maximum(self.usable_w - swings.wildest_w, least_w)
         # Rises that all land at their worst, during the wildest swing, would take two rare things.
         rooms_w = np.where(_IS_USUAL, usual_w, np.maximum(limit_w - wild_w, usual_w))
-        return np.maximum(rooms_w - ripple_w, SLOWEST * limit_w)
+        return np.maximum(rooms_w, SLOWEST * limit_w)
 
     def fitting(self, claims: RiseClaims, rooms_w: Floats, booked_w: Floats) -> int:
         """How many of these fit, from the front. `rooms_w` has a column for each claim."""
@@ -122,7 +122,7 @@ class RampBook:
     def stand(self, standing: StandingClaims, ratings: Ratings, now: LeaseTime) -> None:
         """Replace the standing claims. `ratings` are as the hardware has been measured."""
         self.standing = standing
-        self._rooms_w = [page.rooms_w(standing.swings, standing.ripple_w) for page in self._pages]
+        self._rooms_w = [page.rooms_w(standing.swings) for page in self._pages]
         rated_anew = _settling(ratings) != self._second.forecast.settling
         for page in self._pages:
             page.forecast.advance(now)
@@ -154,7 +154,7 @@ class RampBook:
         count = self._grantable(claims, now, may_go_alone)
         if self.minute:
             self.minute.add(claims, count := min(count, self.minute.fitting(claims, now)))
-        if count < len(claims) and claims.priority != Priority.FILLS_GAP:
+        if count < len(claims):
             self.note_wait(claims.cause, claims.priority, now, self._awaits_overdue(claims, count))
         if count:
             self._add(claims.watts[:, :count].sum(axis=1), claims.earliest, claims.latest)
@@ -199,20 +199,14 @@ class RampBook:
 
     @property
     def room_w(self) -> float:
-        """What the swings and the ripple leave of a second."""
+        """What the swings leave of a second."""
         return float(self._rooms_w[0][USUAL, 0])
 
-    def free_w(self, now: LeaseTime, waived_w: float = 0.0) -> float:
-        """What the booked rises leave of that. Overdue rises have a claim on it.
-
-        `waived_w` is a part of the ripple's claim that does not concern the one who asks.
-        """
-        all_rooms_w, (swings, ripple_w, _) = self._rooms_w, self.standing
-        if waived_w:
-            all_rooms_w = [x.rooms_w(swings, max(ripple_w - waived_w, 0.0)) for x in self._pages]
+    def free_w(self, now: LeaseTime) -> float:
+        """What the booked rises leave of that. Overdue rises have a claim on it."""
         return min(
             float((rooms_w[:, 0] - page.forecast.ahead_w(now).max(axis=1, initial=0)).min())
-            for page, rooms_w in zip(self._pages, all_rooms_w, strict=True)
+            for page, rooms_w in zip(self._pages, self._rooms_w, strict=True)
         )
 
     def best_moment(self, refused_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> LeaseTime:
@@ -236,12 +230,12 @@ class RampBook:
         """Whether every ordered rise has landed, and lies a whole second back."""
         return not self._second.forecast.ahead_w(now).size
 
-    def sure_w_per_s(self, swings: Swings, ripple_w: float = 0.0) -> float:
+    def sure_w_per_s(self, swings: Swings) -> float:
         """The pace that rises of any course keep up beside these claims. Promises rest on it."""
         paces = []
         for page in self._pages:
             spans_s = page.span_s + (self._late_s + page.span_s / SLOTS) * ~_IS_USUAL
-            paces.append(float((page.rooms_w(swings, ripple_w) / spans_s).min()))
+            paces.append(float((page.rooms_w(swings) / spans_s).min()))
         return SUSTAINED * min(paces)
 
     def most_ordered_w(self, now: LeaseTime) -> float:
@@ -251,15 +245,12 @@ class RampBook:
     @property
     def most_unordered_w(self) -> float:
         """The most that the standing claims can add in a second, with the slack for errors."""
-        swings, ripple_w, overdue_w = self.standing
+        swings, overdue_w = self.standing
         slack_w = self._second.limit_w - self._second.usable_w
-        return float(swings.total_w + ripple_w + overdue_w + slack_w)
+        return float(swings.total_w + overdue_w + slack_w)
 
     def _grantable(self, claims: RiseClaims, now: LeaseTime, may_go_alone: bool) -> int:
         sums_w = np.cumsum(claims.watts.sum(axis=0))
-        if claims.priority == Priority.FILLS_GAP:
-            room_w = self.standing.ripple_w + max(self.free_w(now), 0.0)
-            return int(sums_w.searchsorted(room_w, side="right"))
         if self.is_outranked(claims.priority, now):
             # A start with nothing to read is no rise. Even a raise of no watts may free a swing.
             return int(sums_w.searchsorted(0, side="right")) * (claims.cause != Cause.RAISE)
@@ -283,9 +274,8 @@ class RampBook:
         for page, room_w in zip(self._pages, self._rooms_w, strict=True):
             rooms_w = np.repeat(room_w, len(claims) + 1, axis=1)
             if claims.swings is not None:
-                after_w = page.rooms_w(claims.swings, self.standing.ripple_w)
+                after_w = page.rooms_w(claims.swings)
                 rooms_w[:, 1:] = np.minimum.accumulate(np.minimum(after_w, room_w), axis=1)
-            rooms_w[:, 1:] -= claims.rippled_w
             rooms_w -= self._overdue_w(claims)
             count = min(count, page.fitting(claims, rooms_w, page.forecast.booked_w * booked))
         return count

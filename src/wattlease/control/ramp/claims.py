@@ -14,7 +14,7 @@ class Cause(Enum):
     """Who hands in a claim."""
 
     RAISE = auto()
-    """A higher cap, a resume or a launch, which a lease orders."""
+    """A higher level, a resume or a launch, which a lease orders."""
     START = auto()
     """A server reads its job's checkpoint."""
     WRITE = auto()
@@ -22,10 +22,6 @@ class Cause(Enum):
     BOOT = auto()
     OTHER_SCHEDULER = auto()
     """Another scheduler starts a job."""
-    SHIFT = auto()
-    """A job's slices move to another phase, and run in both phases for a while."""
-    PROBE = auto()
-    """Jobs are sliced in order to measure their stops."""
 
 
 class Priority(IntEnum):
@@ -34,8 +30,6 @@ class Priority(IntEnum):
     ORDINARY = auto()
     PROMISED = auto()
     """A promise to the grid rests on it, as when a job must run and save in order to be parked."""
-    FILLS_GAP = auto()
-    """It evens out the slices, so it may also use the room that their ripple claims."""
 
 
 class Course(IntEnum):
@@ -52,6 +46,8 @@ class Course(IntEnum):
     BRISK_CAP = 4
     INSTANT_CAP = 5
     """Like `TIMED_CAP`, but they were timed at about half of their rating, or at next to none."""
+    SLOPE = 6
+    """Evenly, as its agent loosens its throttle."""
 
 
 TIMED_SHARES = {Course.TIMED_CAP: 1.0, Course.BRISK_CAP: 0.5, Course.INSTANT_CAP: 0.0}
@@ -92,10 +88,8 @@ class StandingClaims(NamedTuple):
 
     swings: Swings = Swings()
     """Of jobs, and of load that belongs to no known job."""
-    ripple_w: float = 0.0
-    """Of the slices, from their lowest recent trough to their peak."""
     overdue_w: float = 0.0
-    """Of jobs that have yet to come back from a save, and of caps that take effect late."""
+    """Of jobs that have yet to come back from a save or a dip, and of caps that bite late."""
 
 
 @dataclass(frozen=True)
@@ -113,8 +107,6 @@ class RiseClaims:
     """The job of each claim. A job's claims lie together, and are granted together if they fit."""
     swings: Swings | None = None
     """The site's swings after each claim: a cap that is lifted no longer holds one down."""
-    rippled_w: Floats | float = 0.0
-    """What the ripple has grown by after each claim: a job that is released leaves a gap."""
 
     @classmethod
     def steps(

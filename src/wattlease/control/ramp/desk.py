@@ -10,22 +10,15 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask
+from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
-from wattlease.control.ramp.book import SUSTAINED, RampBook
+from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
+from wattlease.control.ramp.dips import dips_claim_w
 from wattlease.control.ramp.headroom import RoomUnderLimits
-from wattlease.control.ramp.queue import (
-    RaiseQueue,
-    as_claims,
-    is_outgrown,
-    line_up,
-    waits_for_slices_to_end,
-)
-from wattlease.control.ramp.ripple import SiteRipple, Troughs, gap_claim_w, lasting_claim_w
-from wattlease.control.ramp.saves import SHARE, SaveClaims
-from wattlease.control.ramp.slice_keeper import ShiftOrders, SliceKeeper
+from wattlease.control.ramp.queue import as_claims, within_reach
+from wattlease.control.ramp.saves import SaveClaims
 from wattlease.control.ramp.starts import StartClaims
 from wattlease.control.ramp.strays import StraySwings
 from wattlease.control.ramp.swings import HeldSwings, awaited_writes_w, free_swings
@@ -33,7 +26,6 @@ from wattlease.control.ramp.undeclared import UndeclaredSwings
 from wattlease.control.ramp.unseen_caps import RetriedCaps
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.control.servers.state import ServerTable
 from wattlease.model.timing import LeaseTime
 
 LONG_QUEUE = 500
@@ -42,26 +34,19 @@ SLIVER = 0.2
 """Of the book's room. What is left unused for a round or two is still there for the next."""
 BACKLOG_S = 3.0
 """Early rounds win about a tenth, which is not worth their cost on a rise shorter than this."""
-SOON_S = 6.0
-"""A resume may wait for a probe whose pause takes this long at most."""
 
 
 class GrantedRises(NamedTuple):
     """The orders that a round at the desk asks for."""
 
     raises: Raises
-    shifts: ShiftOrders | None
     capped: Ints
     """The servers whose caps must fall to `capped_w` before their jobs save."""
     capped_w: Floats
-    late: Ints
-    """The silent servers from which their pauses are to be withheld."""
 
 
 class RampDesk:
-    def __init__(
-        self, inventory: Inventory, server_table: ServerTable, book: RampBook, stray_step_w: float
-    ) -> None:
+    def __init__(self, inventory: Inventory, book: RampBook, stray_step_w: float) -> None:
         """`stray_step_w` is the largest step that earlier leaders saw stray load take."""
         self.book = book
         self._raise_s = inventory.site.timing.raise_s
@@ -72,9 +57,6 @@ class RampDesk:
         self._saves = SaveClaims(book, inventory.count)
         self.starts = StartClaims(book, inventory.count)
         self._retried = RetriedCaps(inventory.count, book.since)
-        self._troughs = Troughs(1 + self._raise_s)
-        self._answering_w = 0.0
-        self.slices = SliceKeeper(server_table, book, inventory.count)
         self._unanswered: list[tuple[RiseClaims, Ints]] = []
         """The raises that may yet begin, with their servers."""
         self._refused_w: Floats = np.zeros(0)
@@ -96,29 +78,21 @@ class RampDesk:
     def grant(self, snapshot: SiteSnapshot, wanted: WantedRises, may_raise: bool) -> GrantedRises:
         """Renew the standing claims, and grant as many of the wanted raises as then fit."""
         self._headroom.renew(wanted.rooms, snapshot.run & ~wanted.run, snapshot.now)
-        swings, ripple = self._renew_standing_claims(snapshot, wanted.run)
+        swings = self._renew_standing_claims(snapshot)
         self._narrow_answered(snapshot)
         self.starts.watch(snapshot)
         ceiling_w = self._saves.ceiling_w
         raises = wanted.raises[wanted.raises.cap_w <= ceiling_w[wanted.raises.servers]]
         capped = np.flatnonzero(snapshot.cap_w > ceiling_w + 1)
         self._note_wanted(snapshot, raises, capped)
-        raises = self.slices.resumable(raises, snapshot, wanted)
         self.book.withdraw(Cause.RAISE)
         self._refused_w = np.zeros(0)
-        busy, shifts = self.slices.act(snapshot, ripple, wanted) if may_raise else (True, None)
-        if busy or not self._is_worth_a_round(raises, snapshot, ripple, wanted):
-            granted = raises[:0]
-        else:
-            free_w = NEVER if len(raises.servers) < LONG_QUEUE else self.book.free_w(snapshot.now)
-            if self.slices.can_end_slices(snapshot, ripple):
-                raises = raises[~waits_for_slices_to_end(raises, snapshot, ripple, wanted.first)]
-            queue = line_up(raises, snapshot, ripple, wanted, free_w)
-            granted = self._grant_raises(queue, snapshot, wanted, swings, ripple)
+        granted = raises[:0]
+        if may_raise and self._is_worth_a_round(raises, snapshot, wanted):
+            granted = self._grant_raises(raises, snapshot, wanted, swings)
         if not self.capped_for_save[granted.servers].all():
             self.raised_at = snapshot.now
-        late = self.slices.late_pauses(snapshot, ripple, wanted)
-        return GrantedRises(granted, shifts, capped, ceiling_w[capped], late)
+        return GrantedRises(granted, capped, ceiling_w[capped])
 
     def next_round_at(self, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
         """The next round comes before it is due, if the raises that wait will have room earlier."""
@@ -161,47 +135,24 @@ class RampDesk:
         """Those of these servers that may be released now. Their jobs' moves have been dropped."""
         return self._saves.claim_returns(held, snapshot)
 
-    def free_for_slices_w(self, now: LeaseTime) -> float:
-        """What the booked rises leave for a probe."""
-        return self.book.free_w(now, self._answering_w)
-
-    def room_for_slices_w(self, least_w: float, now: LeaseTime) -> float:
-        """What a probe's slices may add to the ripple. If it is under `least_w`, new saves wait."""
-        room_w = self.free_for_slices_w(now) - self._saves.claimed_w
-        if room_w < least_w and self._saves.claimed_w:
-            self.book.note_wait(Cause.PROBE, Priority.ORDINARY, now, for_overdue=True)
-        return room_w
-
     def sure_w_per_s(self, snapshot: SiteSnapshot) -> float:
         """The pace that rises keep up over many seconds, whatever jobs swing."""
-        claim_w = lasting_claim_w(snapshot) + gap_claim_w(snapshot)
-        return self.book.sure_w_per_s(self._free_swings(snapshot), claim_w)
-
-    def sure_room_w(self, snapshot: SiteSnapshot) -> float:
-        """The room in a second that a probe is sure to find, sooner or later."""
-        return self.book.sure_w_per_s(self._free_swings(snapshot)) / SUSTAINED
+        return self.book.sure_w_per_s(self._free_swings(snapshot))
 
     def _free_swings(self, snapshot: SiteSnapshot) -> Swings:
         return free_swings(snapshot, self.stray_step_w, self._undeclared.more_w)
 
-    def _renew_standing_claims(
-        self, snapshot: SiteSnapshot, run: Mask
-    ) -> tuple[HeldSwings, SiteRipple]:
+    def _renew_standing_claims(self, snapshot: SiteSnapshot) -> HeldSwings:
         self._saves.watch(snapshot)
         self.strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
         self._undeclared.watch(snapshot, self._saves.awaited)
         swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
-        ripple = SiteRipple(snapshot, run, self.stray_step_w)
-        self._answering_w = ripple.answering_w
-        standing = StandingClaims(
-            swings.claim,
-            self._troughs.claim_w(ripple, snapshot.now),
-            self._saves.claimed_w + _late_caps_w(snapshot) + self._retried.claim_w(snapshot),
-        )
+        overdue_w = self._saves.claimed_w + dips_claim_w(snapshot) + _late_caps_w(snapshot)
+        standing = StandingClaims(swings.claim, overdue_w + self._retried.claim_w(snapshot))
         self.book.stand(standing, snapshot.ratings, snapshot.now)
         if self.book.minute:
             self.book.minute.follow(snapshot)
-        return swings, ripple
+        return swings
 
     def _narrow_answered(self, snapshot: SiteSnapshot) -> None:
         """A raise began before the report that acknowledges it, so later windows are rid of it."""
@@ -226,7 +177,7 @@ class RampDesk:
         self.waiting_w[raises.servers] = raises.level_w
 
     def _is_worth_a_round(
-        self, raises: Raises, snapshot: SiteSnapshot, ripple: SiteRipple, wanted: WantedRises
+        self, raises: Raises, snapshot: SiteSnapshot, wanted: WantedRises
     ) -> bool:
         """A long queue is costly to line up, so in an event it waits for more than a sliver.
 
@@ -235,39 +186,24 @@ class RampDesk:
         book, now, at = self.book, snapshot.now, raises.servers
         if len(at) < LONG_QUEUE or not wanted.rooms or wanted.fired or wanted.first[at].any():
             return len(at) > 0
-        if book.free_w(now) < SLIVER * book.room_w and not is_outgrown(ripple, snapshot):
+        if book.free_w(now) < SLIVER * book.room_w:
             book.note_wait(Cause.RAISE, Priority.ORDINARY, now)
             return False
         return True
 
     def _grant_raises(
-        self,
-        queue: RaiseQueue,
-        snapshot: SiteSnapshot,
-        wanted: WantedRises,
-        swings: HeldSwings,
-        ripple: SiteRipple,
+        self, raises: Raises, snapshot: SiteSnapshot, wanted: WantedRises, swings: HeldSwings
     ) -> Raises:
-        book, now = self.book, snapshot.now
-        releases = self._headroom.fitting_raises(queue.releases, snapshot, wanted.first)
-        at = releases.raises.servers
-        priority = Priority.FILLS_GAP if queue.fills_gap else Priority.ORDINARY
-        if (promised := wanted.first[at] & ~snapshot.run[at]).any():
-            releases = releases.urgent(promised, ripple.hedged_w)
-            priority = max(priority, Priority.PROMISED)
-        raises = releases.raises
+        book, now, priority = self.book, snapshot.now, Priority.ORDINARY
+        raises = self._headroom.fitting_raises(raises, snapshot, wanted.first)
+        if (promised := wanted.first[raises.servers] & ~snapshot.run[raises.servers]).any():
+            raises, priority = raises[promised], Priority.PROMISED
         if not len(raises.servers):
             return raises
-        # In a clear book the first raise goes whatever its size, so it must choose its moment.
-        alone = book.is_clear(now) and not queue.fills_gap
-        if alone and not ripple.is_good_moment(raises[:1], queue.needed):
-            if queue.needed and raises.quick_w[0] > SHARE * book.room_w:
-                # A save that began now would still have its room when the moment came.
-                book.note_wait(Cause.RAISE, priority, now, for_overdue=True)
-            return raises[:0]
-        alone = alone and not (_probe_ends_soon(wanted, snapshot) and ripple.shapes_w.any())
-        alone = alone and (priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot))
-        claims = as_claims(releases, snapshot, priority, swings, ripple)
+        raises = raises[within_reach(raises, snapshot)]
+        # In a clear book the first raise goes whatever its size.
+        alone = priority > Priority.ORDINARY or _fits_beside_writes(raises, snapshot)
+        claims = as_claims(raises, snapshot, priority, swings)
         raises = raises[: book.grant(claims, now, alone)]
         count = len(raises.servers)
         self._refused_w = claims.watts[:, count : count + 1].sum(axis=1).clip(0)
@@ -277,13 +213,6 @@ class RampDesk:
             )
             self._headroom.spend_on_raises(raises, snapshot)
         return raises
-
-
-def _probe_ends_soon(wanted: WantedRises, snapshot: SiteSnapshot) -> bool:
-    """There is more room once its slices have ended. But a pause that waits for the end of a long
-    step has no slices, and must not keep the jobs of finished probes stopped for minutes."""
-    at = np.flatnonzero(wanted.measuring)
-    return bool((snapshot.draws.sliced[at] | (snapshot.allocations.pause_s[at] <= SOON_S)).any())
 
 
 def _fits_beside_writes(raises: Raises, snapshot: SiteSnapshot) -> bool:

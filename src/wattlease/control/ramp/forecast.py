@@ -18,6 +18,7 @@ import numpy as np
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import freeze
 from wattlease.control.ramp.claims import TIMED_SHARES, Course
+from wattlease.model.lever import SLOPE_S
 from wattlease.model.timing import LeaseTime
 
 SLOTS = 40
@@ -35,6 +36,7 @@ class Settling(NamedTuple):
 
     step_s: float
     cap_s: float
+    slope_s: float = SLOPE_S
 
 
 class Forecast:
@@ -57,8 +59,7 @@ class Forecast:
     def shares(self, earliest: LeaseTime, latest: LeaseTime) -> Floats:
         """By course, case and window: the most that lands, of a rise that begins between these."""
         first, last = self._slots_until(earliest), ceil(latest / self._slot_s) - self._slot
-        step, cap = (ceil(each_s / self._slot_s - 1e-9) for each_s in self.settling)
-        shares = _shares(last - first, step, cap)
+        shares = _shares(last - first, *(ceil(s / self._slot_s - 1e-9) for s in self.settling))
         if first > 0:
             return np.pad(shares, ((0, 0), (0, 0), (first, 0)))
         return shares[:, :, -first:]
@@ -105,17 +106,18 @@ def landing_w(by_course_w: Floats, shares: Floats) -> Floats:
 
 
 @lru_cache(maxsize=256)
-def _shares(late: int, step: int, cap: int) -> Floats:
+def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     """`Forecast.shares` for a rise that begins within `late` slots from now. All are in slots."""
-    ends = np.arange(late + max(step, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
+    ends = np.arange(late + max(step, slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
     # How long before each window opens the rise began, if it began as late as it may.
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
     shares[Course.STEP] = 1 - np.clip(begun / max(step, 1), 0, 1)
     shares[Course.UNORDERED_STEP] = shares[Course.STEP].max(axis=0)
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
-    for course, usual in TIMED_SHARES.items():
-        timed = np.ceil(np.array((usual, *TIMED_SPEEDS)) * cap)[:, None]
-        inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
-        shares[course] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)
+    timed = {x: np.ceil(np.array((own, *TIMED_SPEEDS)) * cap) for x, own in TIMED_SHARES.items()}
+    for course, by_case in (timed | {Course.SLOPE: np.full(CASES, slope)}).items():
+        slots = by_case[:, None]
+        inside = np.minimum(np.minimum(ends, slots - begun), np.minimum(slots, SLOTS)).clip(0)
+        shares[course] = np.where(slots > 0, inside / slots.clip(1), begun <= 0)
     return freeze(shares)

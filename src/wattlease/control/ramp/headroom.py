@@ -10,7 +10,6 @@ from wattlease.control.plan.cap_cover import cover_after_w, unproved_w
 from wattlease.control.plan.launches import in_one_go
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import LimitRoom
-from wattlease.control.ramp.releases import Releases
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import lasting_failed_cap_chance
@@ -60,47 +59,37 @@ class RoomUnderLimits:
     def spend_anywhere(self, rise_w: float, now: LeaseTime, shown_by: LeaseTime) -> None:
         self._unseen = [*(each for each in self._unseen if now < each[0]), (shown_by, rise_w)]
 
-    def fitting_raises(self, releases: Releases, snapshot: SiteSnapshot, first: Mask) -> Releases:
+    def fitting_raises(self, raises: Raises, snapshot: SiteSnapshot, first: Mask) -> Raises:
         """Under each limit, these raises as far as they fit. One that is `first` cannot flap."""
         for room in self.rooms:
-            raises = releases.raises
             if not len(at := raises.servers):
                 break
             inside = self._inventory.within(room.scope)[at]
             wary = (self._relapsed_at[at] > snapshot.now - WARY_S) & ~snapshot.run[at] & ~first[at]
             needed_w = np.cumsum(raises.level_w * np.where(wary, MORE_ROOM, 1) * inside)
-            # A job that is released takes its slices' share of the ripple's peak with it.
-            peak_w = releases.peak_change_w(room.scope)
-            most_w = np.minimum(
-                room.raises_w + np.clip(-peak_w, 0, room.rippled_w),
-                room.safe_w - hidden_w(snapshot, raises, room.scope) - peak_w,
-            )
-            lasting = lasting_count(snapshot, raises, room, np.maximum(peak_w, 0))
+            safe_w = room.safe_w - hidden_w(snapshot, raises, room.scope)
+            most_w = np.minimum(room.raises_w, safe_w)
+            lasting = lasting_count(snapshot, raises, room)
             stay = first[at] | (np.arange(len(at)) < lasting)
             fits = np.logical_and.accumulate((needed_w <= most_w) & stay)
             if not fits[-1]:
                 # A unit's servers in other places gain nothing by rising without those in this one.
                 tied = snapshot.units.within(room.scope)[snapshot.units.row[at]]
-                releases = releases.only(fits[in_one_go(snapshot, at)] | ~tied)
-        return releases
+                raises = raises[fits[in_one_go(snapshot, at)] | ~tied]
+        return raises
 
     def spend_on_raises(self, raises: Raises, snapshot: SiteSnapshot) -> None:
         self.spend(at := raises.servers, raises.level_w)
         if self.rooms:
-            self._resumed_at[at[~snapshot.run[at] & (snapshot.draws.duty[at] == 0)]] = snapshot.now
+            self._resumed_at[at[~snapshot.run[at]]] = snapshot.now
 
 
-def lasting_count(
-    snapshot: SiteSnapshot, raises: Raises, room: LimitRoom, peak_w: Floats | float
-) -> int:
-    """How many of these raises leave the bound under the level at which the leader cuts again.
-
-    `peak_w` is what the ripple's peak has grown by after each raise.
-    """
+def lasting_count(snapshot: SiteSnapshot, raises: Raises, room: LimitRoom) -> int:
+    """How many of these raises leave the bound under the level at which the leader cuts again."""
     at = raises.servers
     inside = snapshot.inventory.within(room.scope)[at]
     extra_w = unproved_w(snapshot, at, raises.cap_w) * inside
-    left_w = room.uncovered_w - np.cumsum(raises.level_w * inside, dtype=float) - peak_w
+    left_w = room.uncovered_w - np.cumsum(raises.level_w * inside, dtype=float)
 
     def too_much(last: int) -> bool:
         cover_w = cover_after_w(room.cap_risk, extra_w[: last + 1], snapshot.ratings)
@@ -112,15 +101,18 @@ def lasting_count(
 def hidden_w(snapshot: SiteSnapshot, raises: Raises, scope: int) -> Floats:
     """After each raise: the most that caps which no meter has checked yet could let through.
 
-    A paused server does not show that its cap failed. On a small site one is more than the slack.
+    A throttle or a pause hides that a cap failed. On a small site one is more than the slack.
     """
     unchecked = snapshot.top_run & ~(snapshot.running & snapshot.verified)
     at = np.append(raises.servers, np.flatnonzero(unchecked))
     draws, inventory = snapshot.draws, snapshot.inventory
     most_w = np.minimum(draws.high_w[at] + inventory.checkpoint_w[at], inventory.peak_w[at])
     counts = inventory.within(scope)[at] & snapshot.has_job[at] & ~draws.capless[at]
-    gap_w, count = np.maximum(most_w - snapshot.cap_w[at], 0) * counts, len(raises.servers)
-    resumed_w, unchecked_w = gap_w[:count] * ~snapshot.run[raises.servers], gap_w[count:]
+    count, cap_w = len(raises.servers), np.maximum(snapshot.cap_w[at], draws.knee_w[at])
+    share = draws[at].share(np.append(raises.cap_w, snapshot.top_cap_w[at[count:]]))
+    gap_w = np.maximum(most_w - cap_w, 0) * share * counts
+    hid = (~snapshot.run | snapshot.throttled)[raises.servers]
+    resumed_w, unchecked_w = gap_w[:count] * hid, gap_w[count:]
     one_w = np.maximum(np.maximum.accumulate(resumed_w), unchecked_w.max(initial=0))
     all_w, squares = (np.cumsum(resumed_w**n) + (unchecked_w**n).sum() for n in (1, 2))
     failed = lasting_failed_cap_chance(snapshot.ratings)

@@ -5,9 +5,12 @@ from math import ceil, sqrt
 import numpy as np
 
 from wattlease.control.arrays import Ints
-from wattlease.control.ramp.ripple import MOST_SUSPECTS, STUCK_SIGMAS
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import failed_cap_chance
+
+MOST_SUSPECTS = 3
+"""This many of them are always taken to have failed caps."""
+STUCK_SIGMAS = 3.0
 
 
 def surely_capped(snapshot: SiteSnapshot) -> Ints:

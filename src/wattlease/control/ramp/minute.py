@@ -34,12 +34,11 @@ GUESSED = 0.5
 
 
 def steady_w(view: SiteSnapshot) -> Floats:
-    """Each server's draw now, less the part of it that its job's swing or its slices explain."""
+    """Each server's draw now, less the part of it that its job's swing explains."""
     standing, draw_w = view.envelope.standing, view.estimate_w
     usual_w = view.likely.level_w(standing.cap_w, standing.running)
     swing_w = view.likely.swing_w(standing.cap_w, standing.running) * view.envelope.metered
-    slicing = view.likely.sliced & ~standing.running & view.controlled & ~view.draws.capless
-    return select(slicing, usual_w, between(usual_w, draw_w - swing_w, draw_w + swing_w))
+    return between(usual_w, draw_w - swing_w, draw_w + swing_w)
 
 
 def bound_for_w(view: SiteSnapshot) -> Floats:
@@ -54,7 +53,7 @@ def bound_for_w(view: SiteSnapshot) -> Floats:
 def unlanded_w(view: SiteSnapshot) -> Floats:
     """Each server's fall that has been ordered, and that it has yet to report.
 
-    The order may be lost, or its job may run on for a long time to a safe point.
+    The order may be lost.
     """
     standing, level_w = view.envelope.standing, view.likely.level_w
     reported_w = level_w(np.maximum(view.cap_w, standing.cap_w), view.run | standing.running)
@@ -142,7 +141,7 @@ class MinuteWindow:
         return float(np.clip(left_w, 0, LARGEST_STEP * self._limit_w))
 
     def fitting(self, claims: RiseClaims, now: LeaseTime) -> int:
-        """How many of these fit, from the front. A promise, or a gap in the slices, cannot wait."""
+        """How many of these fit, from the front. A promise cannot wait."""
         if claims.cause not in LASTING or claims.priority > Priority.ORDINARY or not len(claims):
             return len(claims)
         each_w = claims.watts.sum(axis=0)

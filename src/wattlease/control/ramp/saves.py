@@ -15,9 +15,10 @@ from wattlease.control.ramp.claims import Priority
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.stop_curves import AT_WORK
 from wattlease.model.timing import LeaseTime
 
+AT_WORK = 0.7
+"""A job is at work if it draws this share of its usual power above idle."""
 SHARE = 0.5
 """Of the book's room: the most that routine saves may claim, unless one job alone needs more."""
 PROMPT_S = 10.0
@@ -161,7 +162,7 @@ class SaveClaims:
             snapshot.least_cap_w[at],
         )
         others_w = np.maximum(standing.swings.total_w - size * snapshot.step_w[at], 0)
-        beside_w = np.minimum(standing.swings.wild_w, others_w) + standing.ripple_w
+        beside_w = np.minimum(standing.swings.wild_w, others_w)
         largest_w = ramp_limit.largest_step_w(inventory.site)
         # If no cap leaves room for a swing at the same moment, the return should still fit alone.
         room_w = largest_w - beside_w * (size * (least_w - idle_w) + beside_w <= largest_w)
@@ -239,5 +240,8 @@ def _rise_w(snapshot: SiteSnapshot, at: Ints | slice) -> Floats:
 
 def _at_work(draw_w: Floats, snapshot: SiteSnapshot, at: Ints, before_w: Floats | float) -> Mask:
     usual_w = np.minimum(np.minimum(snapshot.likely.low_w[at], snapshot.cap_w[at]), before_w)
-    idle_w = snapshot.inventory.idle_w[at]
+    idle_w, knee_w = snapshot.inventory.idle_w[at], snapshot.inventory.knee_w[at]
+    share = snapshot.draws[at].share(snapshot.cap_w[at])
+    throttled_w = idle_w + share * (np.minimum(snapshot.likely.low_w[at], knee_w) - idle_w)
+    usual_w = np.where(snapshot.throttled[at], np.minimum(usual_w, throttled_w), usual_w)
     return np.greater_equal(draw_w - idle_w, AT_WORK * (usual_w - idle_w))

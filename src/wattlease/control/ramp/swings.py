@@ -1,6 +1,6 @@
 """The standing claim of the steps that jobs take by themselves.
 
-A job steps between a light phase and a heavy one. A pause, or a cap under its light phase, holds
+A job steps between a light phase and a heavy one. A pause, a throttle or a low cap holds
 that swing down, so it claims no room until the raise that frees it, which must have room for it.
 """
 
@@ -13,7 +13,6 @@ from wattlease.control.ramp.lapsed import surely_capped
 from wattlease.control.ramp.strays import MEMORY_S
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
 
 
 class HeldSwings:
@@ -26,26 +25,24 @@ class HeldSwings:
         self._cap_w = _cap_in_force_w(snapshot)
         self._light_w = light_phase_w(snapshot) - undeclared_w
         self._whole_w = snapshot.step_w + undeclared_w
-        at_work = snapshot.top_run | snapshot.draws.sliced
-        self._step_w = between(self._cap_w - self._light_w, 0, self._whole_w) * at_work
+        share = snapshot.draws.share(snapshot.top_cap_w)
+        share = (share + (1 - share) * snapshot.draws.left) * snapshot.top_run
+        self._step_w = between(self._cap_w - self._light_w, 0, self._whole_w) * share
         self.unit_steps_w = snapshot.units.sum(self._step_w + awaited_writes_w(snapshot))
-        whole = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
-        self._muffled = self.unit_steps_w**2 * _chance_lost_to_slices(snapshot)
-        """By unit: the variance that its slices take from its swing, and a release gives back."""
-        self.claim = whole._replace(variance=max(whole.variance - self._muffled.sum(), 0.0))
+        self.claim = _with_strays(self.unit_steps_w, snapshot, stray_step_w)
 
     def after_each(self, raises: Raises) -> Swings:
         """The site's swings once each of these raises, and all before it, have landed."""
         snapshot, at = self._snapshot, raises.servers
         cap_w, row = np.maximum(raises.cap_w, self._cap_w[at]), snapshot.units.row[at]
         step_w = between(cap_w - self._light_w[at], 0, self._whole_w[at])
-        freed_w = (step_w - self._step_w[at]).astype(float)
+        step_w *= snapshot.draws[at].share(raises.cap_w)
+        freed_w = excess(step_w - self._step_w[at]).astype(float)
         all_freed_w = np.cumsum(freed_w)
         # A job's raises lie together, so its own part is what has been freed since its first.
         own_w = all_freed_w - (all_freed_w - freed_w)[first_of_run(row)]
         unit_w = self.unit_steps_w[row] + own_w
         grown = (2 * unit_w - freed_w) * freed_w * chance_of_a_step(snapshot.job_period_s[row])
-        grown += self._muffled[row] * (first_of_run(row) == np.arange(len(row)))
         return Swings(
             self.claim.total_w + all_freed_w,
             np.maximum(np.maximum.accumulate(unit_w), self.claim.widest_w),
@@ -67,19 +64,6 @@ def awaited_writes_w(snapshot: SiteSnapshot) -> Floats:
     return snapshot.inventory.checkpoint_w * waiting
 
 
-def _chance_lost_to_slices(snapshot: SiteSnapshot) -> Floats:
-    """By unit. The ripple's claim has each slice at its tallest, so a sliced job's swing adds to a
-    rise only if the second begins or ends in a slice of its light phase.
-
-    Each end has half of the job's running share for its chance, which may be less than a step's.
-    """
-    units = snapshot.units
-    if not (sliced := snapshot.draws.sliced & ~snapshot.top_run & snapshot.responsive).any():
-        return np.zeros(units.count)
-    share = snapshot.draws.duty[units.heads] + snapshot.draws.stop.overrun_s[units.heads] / PERIOD_S
-    return excess(chance_of_a_step(snapshot.job_period_s) - share) * (units.tally(~sliced) == 0)
-
-
 def _with_strays(steps_w: Floats, snapshot: SiteSnapshot, stray_step_w: float) -> Swings:
     """All load of no known job counts as one more job, with a slow swing."""
     return Swings.of(np.append(steps_w, stray_step_w), np.append(snapshot.job_period_s, MEMORY_S))
@@ -91,6 +75,8 @@ def _cap_in_force_w(snapshot: SiteSnapshot) -> Floats:
     # A job that reads well under its cap has gone lighter, so its whole swing may fit under that.
     misread = 2 * (ratings.meter_bias + ratings.meter_noise) + 1e-3
     loose = snapshot.verified & snapshot.running & (envelope.mean_w < cap_w * (1 - misread))
+    loose &= cap_w >= snapshot.draws.knee_w
+    cap_w = np.maximum(cap_w, snapshot.draws.knee_w)
     cap_w = select(snapshot.measured & ~(snapshot.draws.capless | loose), cap_w, np.inf)
     lapsed = surely_capped(snapshot)
     cap_w[lapsed] = np.minimum(cap_w[lapsed], snapshot.inventory.safe_cap_w[lapsed])

@@ -68,5 +68,6 @@ def _left_to_itself(snapshot: SiteSnapshot, saving: Mask) -> Mask:
     draw_w = snapshot.envelope.server_table.readings["draw_w"]
     free = (cap_w >= snapshot.likely.high_w) | (draw_w < UNDER_THE_CAP * cap_w)
     free &= snapshot.controlled & snapshot.verified & snapshot.current & ~saving
+    free &= ~snapshot.throttled
     free &= snapshot.running & snapshot.run & (snapshot.phase == Phase.RUNNING.value)
     return units.servers(units.tally(~free) == 0)

@@ -1,8 +1,9 @@
-"""What resumes can add beyond their claims, where a cap failed while its server was paused.
+"""What resumes can add beyond their claims, where a cap failed while its server was floored.
 
-A paused server's meter cannot show that. Its agent gives every cap a second time regardless, so in
-the end few have failed, and the book's slack covers those. But a server may be resumed before that
-second command has taken effect, and until then the failures of the first need room too.
+A paused or throttled server's meter cannot show that. Its agent gives every cap a second time
+regardless, so in the end few have failed, and the book's slack covers those. But a server may be
+resumed before that second command has taken effect, and until then the failures of the first need
+room too.
 """
 
 from math import ceil, sqrt
@@ -38,7 +39,7 @@ class RetriedCaps:
         site, ratings = snapshot.inventory.site, snapshot.ratings
         if not ratings.cap_fail_rate:
             return 0.0
-        paused = snapshot.has_job & ~snapshot.run
+        paused = snapshot.has_job & (~snapshot.run | snapshot.throttled)
         capped_at = snapshot.envelope.changes.capped_at
         np.maximum(capped_at, self._since, out=self._lowered_at, where=paused)
         span_s, limit_w = windows(site)[0]

@@ -11,8 +11,8 @@ from wattlease.ledger.teams import TeamChange, TeamRecord, TeamReset, Teams, Tea
 from wattlease.model import api
 from wattlease.model.api import ProblemError
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.names import folded
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 from wattlease.model.teams import (
     DEFAULT_TEAM,
     MAX_MEMBERS,
@@ -93,7 +93,5 @@ def _excesses(spec: JobSpec, terms: TeamTerms) -> Iterator[str]:
         yield 'pause = "never"'
     if spec.least_run and spec.least_run > LEAST_RUN:
         yield f"a least run over {LEAST_RUN:.0%}"
-    if spec.longest_stall_s and spec.longest_stall_s < LONGEST_STALL_S:
-        yield f"a longest stall under {LONGEST_STALL_S:g} s"
     if spec.pause == "step" and spec.pause_s > PROMPT_PAUSE_S:
         yield f"more than {PROMPT_PAUSE_S:g} s in which to pause"

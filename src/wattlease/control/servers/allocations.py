@@ -5,23 +5,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats
-from wattlease.control.ramp_limit import as_it_was
+from wattlease.control.arrays import NEVER
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import JobColumns
-from wattlease.control.servers.phases import Phases
 from wattlease.control.servers.traits import (
     Traits,
-    can_pause_together,
-    has_slices,
+    is_too_large_to_pulse,
+    is_too_large_to_stop,
     traits_of,
 )
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.teams import terms_of
-from wattlease.model.job_terms import JobTerms
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
-from wattlease.model.site import Site
 
 SERVERS_A_JOB = 20
 """To lay out this many servers of a gang takes as long as one more job."""
@@ -44,8 +40,6 @@ class Allocations(JobColumns):
         """Unless `at_once`, the jobs are left for `read_on`."""
         super().__init__(inventory)
         self.ledger = ledger
-        self.terms = JobTerms.at(inventory.site)
-        self.phases = Phases(inventory.site)
         self.waiting: dict[int, JobRecord] = {}
         self.adopting: dict[int, JobRecord] = {}
         """Those of the waiting that another scheduler has started."""
@@ -83,9 +77,9 @@ class Allocations(JobColumns):
 
     @property
     def stamp(self) -> AllocationStamp:
-        ledger, state = self.ledger, self.ledger.state
+        state = self.ledger.state
         rest = self.version, state.maintenance, state.roll_call is None, bool(state.reserves)
-        return AllocationStamp((self.layout, ledger.stops_version, state.format), rest)
+        return AllocationStamp(self.layout, rest)
 
     def parked_servers(self) -> int:
         """How many servers the jobs that are parked, or on their way anywhere, will need again."""
@@ -95,23 +89,9 @@ class Allocations(JobColumns):
     def job_on(self, server: int) -> JobRecord | None:
         return self.ledger.state.jobs.get(int(self.number[server]))
 
-    def began_under(self, job: JobRecord) -> Site:
-        """The site by which its instance's slices go, whatever has been changed since."""
-        name = job.spec.workload
-        now = self.terms.slices[name]
-        then = job.slice_terms or self.ledger.terms.slices.get(name, now)
-        return as_it_was(self.inventory.site, now, then)
-
-    def voids_stop(self, workload: str) -> bool:
-        return self.terms.voids_stop(workload, self.ledger.terms.stops)
-
     def traits_on(self, server: int) -> Traits:
         """Those of the job there, as if no server were in shadow."""
         return Traits(*self._traits[self.head[server]].item())
-
-    def duties(self) -> Floats:
-        """By server: the share of the time for which slices would let it run, or 0."""
-        return self._traits["duty"][self.head]
 
     def check(self) -> None:
         """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
@@ -141,8 +121,8 @@ class Allocations(JobColumns):
             return None
         head = servers[0]
         columns = self.leaving, self.stopping, self.ends_s, self.tenants_revision
-        stop, saves = self._own_stop[:, head].tobytes(), self.checkpoint_due[head] < NEVER
-        return self.layout, stop, saves, *(column[head] for column in columns)
+        saves = self.checkpoint_due[head] < NEVER
+        return self.layout, saves, *(column[head] for column in columns)
 
     def _follow(self, job: JobRecord) -> None:
         waits = job.state in ("queued", "parked")
@@ -164,8 +144,6 @@ class Allocations(JobColumns):
             self._vacate(job)
         if not (servers := self.servers_of.get(job.number) or self._occupy(job)):
             return
-        if job.stop is not None and not self.voids_stop(job.spec.workload):
-            self._own_stop[:, servers[0]] = job.stop.values
         if job.spec.tenants:
             self._follow_tenants(job.spec.tenants, servers[0])
             self._set_traits(servers[0], weight=self.weight_of(job))  # Its team may have changed.
@@ -248,13 +226,10 @@ class Allocations(JobColumns):
         self.servers_of[job.number] = servers
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
-        self.phase_s[at] = job.phase_s
-        self.phases.add(job.number, spec, servers[0], job.phase_s)
         self.unparked[at] = job.why == "parked"
         self.workload[at] = workload
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
-        then = self.began_under(job)
-        self._traits[servers[0]] = tuple(traits_of(spec, inventory.site, began_under=then))
+        self._traits[servers[0]] = tuple(traits_of(spec, inventory.site))
         self._traits["weight"][servers[0]] = self.weight_of(job)
         if inventory.site.control is not None:
             self.left_alone[at] = inventory.shadow[at].any()
@@ -268,32 +243,21 @@ class Allocations(JobColumns):
         """Make one unit of the parts of another scheduler's job, with its oldest part's head.
 
         A part stays apart only if it cannot move with the rest: it is in shadow, or it has been
-        given other terms or another phase.
+        given other terms.
         """
         site, traits = self.inventory.site, self._traits
-        together = can_pause_together(list(parts.values()), site)
+        stoppable = not is_too_large_to_stop(parts.values(), site)
+        may_pulse = not is_too_large_to_pulse(parts.values(), site)
         unit_heads: dict[Hashable, int] = {}
         for number, part in sorted(parts.items()):
             head = self.servers_of[number][0]
-            terms = part.full_speed, part.pause, part.least_run, part.longest_stall_s
-            kind = terms, self.phase_s[head], self.left_alone[head]
+            kind = part.full_speed, part.pause, part.least_run, self.left_alone[head]
             if kind not in unit_heads:
-                unit_heads[kind] = head
-                traits["pausable"][head] = together and traits_of(part, site).pausable
-            if not self._has_slices(number, parts.values()):
-                traits["pausable"][unit_heads[kind]] = False
+                unit_heads[kind], traits["may_pulse"][head] = head, may_pulse
+                traits["pausable"][head] = stoppable and traits_of(part, site).pausable
             self._unit_head[head] = unit_heads[kind]
 
-    def _has_slices(self, number: int, parts: Collection[JobSpec]) -> bool:
-        """False if, under an earlier site file, its servers were told never to slice it."""
-        job = self.ledger.state.jobs.get(number)
-        if job is None or job.spec.pause != "slice" or job.spec.workload not in self.terms.slices:
-            return True
-        then = self.began_under(job)
-        return then is self.inventory.site or has_slices(parts, then)
-
     def _vacate(self, job: JobRecord) -> None:
-        self.phases.remove(job.number)
         if (servers := self.servers_of.pop(job.number, None)) is None:
             return
         if job.spec.external:
@@ -303,7 +267,6 @@ class Allocations(JobColumns):
                 del self._parts[job.spec.external]
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
-        self._own_stop[:, servers[0]] = np.nan
         self.unrehearsed[at] = self.left_alone[at] = False
         self.tenants_revision[at], self.unsliced_share[at] = -1, 0
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0

@@ -19,8 +19,8 @@ from wattlease.ledger.memory import LoggedCeilings
 from wattlease.model import packing
 
 _TYPES = [np.dtype(name) for name in ("<u2", "<f4", "?", "<u2", "<u4", "<u4")]
-"""Of the columns that can be lifted, in the order in which they are packed."""
-_SERVER, _SHIFT = np.dtype("<u4"), np.dtype("<f4")
+"""Of the columns, in the order in which they are packed."""
+_SERVER = np.dtype("<u4")
 
 
 class Ceilings(NamedTuple):
@@ -35,8 +35,6 @@ class Ceilings(NamedTuple):
     number: Ints
     token: Ints
     """With `number`: the job's instance for which `cap_w` and `run` hold."""
-    shift_s: Floats
-    """Of its slices, unless it may `run`. They are not shifted again until it may."""
 
     @classmethod
     def logged(
@@ -52,15 +50,13 @@ class Ceilings(NamedTuple):
         for servers, packed in logged.lifts:
             for column, lifted in zip(ceilings, cls._unpacked(packed), strict=True):
                 column[np.frombuffer(servers, _SERVER)] = lifted
-        if logged.shifts:
-            ceilings.shift_s[:] = np.frombuffer(zlib.decompress(logged.shifts), _SHIFT)
         rows = np.arange(inventory.count) if same_servers else _rows_in(logged.former, inventory)
         return freeze(ceilings._taken(rows, inventory))
 
     def _taken(self, rows: Ints, inventory: Inventory) -> "Ceilings":
         """These rows. A server with none may hold anything, and so may one that is in shadow."""
         known, longest_s = (rows >= 0) & ~inventory.shadow, inventory.site.longest_grace_s
-        anything = np.ceil(longest_s), np.ceil(inventory.peak_w), True, 0, 0, 0, 0
+        anything = np.ceil(longest_s), np.ceil(inventory.peak_w), True, 0, 0, 0
         taken = Ceilings._make([column[rows] for column in self])
         for column, most in zip(taken, anything, strict=True):
             column[:] = np.where(known, column, np.asarray(most))
@@ -72,12 +68,10 @@ class Ceilings(NamedTuple):
         count = len(data) // int(sizes[-1])
         places = zip(_TYPES, (sizes[:-1] * count).tolist(), strict=True)
         columns = (np.frombuffer(data, kind, count, at).copy() for kind, at in places)
-        return cls._make([*columns, np.zeros(count, _SHIFT)])
+        return cls._make(columns)
 
     def for_the_log(self, site: bytes, history: int, revision: int) -> LoggedCeilings:
-        shift_s = self.shift_s.astype(_SHIFT)
-        shifts = zlib.compress(shift_s.tobytes(), level=1) if shift_s.any() else b""
-        return LoggedCeilings(site, history, self._packed(), shifts=shifts, revision=revision)
+        return LoggedCeilings(site, history, self._packed(), revision=revision)
 
     def _packed(self, servers: Ints | slice = slice(None)) -> bytes:
         columns = (self[at][servers].astype(kind).tobytes() for at, kind in enumerate(_TYPES))

@@ -1,23 +1,21 @@
-"""Each server's last change of cap or of running, and what its meter has shown since."""
+"""Each server's last change of level or of running, and what its meter has shown since."""
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.standing import Standing
 from wattlease.model import leases
-from wattlease.model.draws import cap_left, stop_left
+from wattlease.model.draws import cap_left, throttle_left
 from wattlease.model.leases import Phase
-from wattlease.model.slices import PERIOD_S
+from wattlease.model.lever import SLOPE_S
 from wattlease.model.timing import Ratings
 
 ERROR_SAMPLES = 10
 """A server's error is the mean of about this many readings."""
 TRIM = 0.02
 """After a change smaller than this share, a server's last reading still stands."""
-DATED_S = 0.1
-"""An agent's date for a freeze is taken if it is earlier by this much."""
 FAILURE_S = 60.0
 """An ignored command looks like a stuck cap, so one failure is held against a server this long."""
 FROZEN_S = 30.0
@@ -37,8 +35,6 @@ class Changes:
         self._cap_w = np.zeros(count, np.float32)
         self._running = np.zeros(count, bool)
         self._rise_cap_w: Floats = np.zeros(count, np.float32)
-        self._by_stop = np.zeros(count, bool)
-        """Its last change may have been a stop, and not a new cap on a job that was stopped."""
         self._last_w: Floats = np.zeros(count, np.float32)
         self._overcount_j = np.zeros(inventory.halls)
         self.error_w = np.zeros(count, np.float32)
@@ -51,11 +47,15 @@ class Changes:
         """How long before that it is known to have begun."""
         self.was_w = np.zeros(count, np.float32)
         """Its level then."""
+        self.bitten_w = np.zeros(count, np.float32)
+        """Its level once the throttle of that change has bitten, and before any cap has."""
         self.from_w = np.zeros(count, np.float32)
-        """Where its last cap started from."""
+        """Where its last cap started from. A change of its throttle alone leaves these two."""
         self.capped_at = np.full(count, LONG_AGO)
-        self.stopped_at = np.full(count, LONG_AGO)
-        """If it is paused: by when it was heard to be. A new cap does not move this."""
+        self.rose_at = np.full(count, LONG_AGO)
+        """When its throttle last began a slope."""
+        self.sloped_from_w = np.zeros(count, np.float32)
+        """The order that it had before that."""
         self._started_at = np.full(count, LONG_AGO)
         """When its job was launched or resumed, until a reading has shown it at work."""
         self._failed_at = np.full(count, LONG_AGO)
@@ -68,8 +68,6 @@ class Changes:
         self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
         self.trimmed = np.zeros(count, bool)
-        self.found_slicing = np.zeros(count, bool)
-        """It was first seen in a slice that its cap held down, and has not changed since."""
         self.frozen: Mask = np.zeros(count, bool)
         """Its meter has long repeated a value that is under what its job should draw."""
         self.unmoved: Mask = np.zeros(count, bool)
@@ -94,24 +92,21 @@ class Changes:
         self._last_w = np.maximum(self._last_w, rise_cap_w)
         self._rise_cap_w = rise_cap_w
 
-    def note(
-        self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats, stopped_s: Floats
-    ) -> None:
+    def note(self, standing: Standing, draws: Draws, level_w: Floats, draw_w: Floats) -> None:
         cap_w, running, heard = standing.cap_w, standing.running, standing.heard
         # One that was sent a raise and is now stopped may have run in between.
         ran = self._running | (self._rising & ~running & ~standing.rising & ~standing.off)
         # One that was silent may have taken an earlier leader's raise, and lapsed back to the cap
         # that it last reported. Only its meter shows that.
         unreported = self._silent & ~standing.silent & (cap_w == self._cap_w)
-        if (unreported := unreported & (draw_w > cap_w * (1 + self._misread))).any():
+        over = draw_w > np.maximum(cap_w, draws.knee_w) * (1 + self._misread)
+        if (unreported := unreported & over).any():
             self._rise_cap_w = np.maximum(self._rise_cap_w, draw_w * unreported)
         # One that is back at its old cap may have had the higher one, and be falling from that.
         moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
         at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
-            self.found_slicing[at] = False
-            self._date_slices(standing, draws, at[self._cap_w[at] == 0], draw_w, stopped_s)
             # What a cap did before a stop says nothing of it now: the server may have booted.
             self.proved_cap_w[at] = np.where(
                 running[at] & ~ran[at],
@@ -121,7 +116,7 @@ class Changes:
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
         self._silent, self._last_w = standing.silent, level_w
 
-    def failing(self, standing: Standing, low_w: Floats, sliced: Mask, draw_w: Floats) -> Mask:
+    def failing(self, standing: Standing, low_w: Floats, draw_w: Floats) -> Mask:
         """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
         self._failed_at[over] = standing.now
@@ -130,8 +125,12 @@ class Changes:
         cap_w, running = standing.cap_w[at], standing.running[at]
         tried = (cap_w == self._cap_w[at]) & (running == self._running[at])
         # A cap at about what the job wants looks the same whether it works or not.
-        tried &= cap_w * (1 + 2 * self._misread) < low_w[at]
-        tried &= (running | sliced[at]) & (standing.heard[at] > self.at[at] + self._tried_s)
+        tried &= np.maximum(cap_w, self._inventory.knee_w[at]) * (1 + 2 * self._misread) < low_w[at]
+        tried &= (
+            running
+            & ~standing.flagged(leases.DIPPING)[at]
+            & (standing.heard[at] > self.at[at] + self._tried_s)
+        )
         # An agent that has restarted reports no failure, whatever its meter shows.
         tried &= draw_w[at] <= cap_w * (1 + self._misread)
         # Close under what the job wants, noise alone can give one such reading, so it takes two.
@@ -146,7 +145,8 @@ class Changes:
     def over_cap(self, standing: Standing, draw_w: Floats) -> Mask:
         """Its cap is failing just now. Most that failed once were only ignored, and have taken."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)
-        return over | (draw_w > standing.cap_w * (1 + self._misread))
+        cap_w = np.maximum(standing.cap_w, self._inventory.knee_w)
+        return over | (draw_w > cap_w * (1 + self._misread))
 
     def note_readings(
         self, standing: Standing, draw_w: Floats, sequence: Ints, draws: Draws
@@ -157,7 +157,8 @@ class Changes:
         still = (draw_w == self._reading_w) & standing.running & bool(self._ratings.meter_noise)
         self._moved_at[np.flatnonzero(~still)], self._reading_w = standing.now, draw_w
         least_w = np.minimum(draws.low_w, standing.cap_w) * (1 - self._misread)
-        self.unmoved = self.frozen = low = (draw_w < least_w) & still & ~draws.empty
+        still &= standing.cap_w >= draws.knee_w
+        self.unmoved = self.frozen = low = (draw_w < least_w) & still & ~draws.still
         if low.any():
             frozen_at = self._moved_at + FROZEN_S + self._ratings.meter_lag_s
             self.frozen = low & (standing.heard > frozen_at)
@@ -165,15 +166,15 @@ class Changes:
             self.unmoved = (low & (read_again | was_unmoved)) | self.frozen
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:
-        """The cap in force, if none has failed. One that is silent caps itself in the end."""
-        cap_w = standing.cap_w.copy()
+        """The hardware's cap, if none has failed. One that is silent caps itself in the end."""
+        cap_w = np.maximum(standing.cap_w, draws.knee_w)
         moving = self.capped_at > standing.now - self._ratings.cap_settle_s
         at = np.flatnonzero(moving | standing.silent)
         cap_w[at] = self._likely_caps_w(standing, draws, at)
         return cap_w
 
     def _likely_caps_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
-        cap_w, now = standing.cap_w[servers], standing.now
+        cap_w, now = np.maximum(standing.cap_w[servers], draws.knee_w[servers]), standing.now
         if (moving := self.capped_at[servers] > now - self._ratings.cap_settle_s).any():
             cap_w[moving] = self.falling_cap_w(servers[moving], now)
         if (silent := standing.silent[servers]).any():
@@ -182,15 +183,6 @@ class Changes:
             to_w = np.minimum(from_w, self._inventory.safe_cap_w[quiet])
             cap_w[silent] = to_w + (self._start_w(quiet, from_w, to_w, draws) - to_w) * left
         return cap_w
-
-    def date_freezes(self, standing: Standing, draws: Draws, stopped_s: Floats) -> None:
-        """Its agent knows when a job was frozen, which a new leader would take to be just now."""
-        frozen = ~standing.running & ~draws.sliced & self._by_stop & (stopped_s > 0)
-        if not len(at := np.flatnonzero(frozen)):
-            return
-        at = at[self.at[at] > standing.heard[at] - stopped_s[at] + DATED_S]
-        frozen_at = standing.heard[at] - stopped_s[at] + DATED_S / 2
-        self.at[at], self.was_w[at] = frozen_at, draws.high_w[at]
 
     def date_orders(self, before_at: Floats, obeyed_at: Floats, draws: Draws) -> None:
         """Count a new change from when it was obeyed. `before_at` is `at` as the last look left it.
@@ -205,24 +197,21 @@ class Changes:
     def steady_at(self, changed_at: Floats, draws: Draws, servers: Ints) -> Floats:
         """When a change that these servers made at those times has run its course."""
         settle_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
-        return changed_at[servers] + settle_s + draws.stop.lag_s[servers]
+        return changed_at[servers] + settle_s + draws.lag_s[servers]
 
     def verified(self, standing: Standing, draws: Draws) -> Mask:
         """The servers whose meters have been read since their last change settled."""
         ratings, shown_s = self._ratings, self._ratings.meter_lag_s + 1e-3
-        longest_s = ratings.pause_settle_s + float(draws.stop.lag_s.max(initial=0))
-        longest_s = max(longest_s, ratings.cap_settle_s + PERIOD_S) + shown_s + 1e-3
-        verified: Mask = standing.heard > np.maximum(self.at, self.capped_at) + longest_s
+        longest_s = ratings.pause_settle_s + float(draws.lag_s.max(initial=0))
+        longest_s = max(longest_s + SLOPE_S, ratings.cap_settle_s) + shown_s + 1e-3
+        verified: Mask = standing.heard > self.at + longest_s
         if not len(at := np.flatnonzero(~verified)):
             return verified
-        running, changed_at = standing.running[at], self.at[at]
-        stop_s = ratings.pause_settle_s + draws.stop.lag_s[at]
-        settled_at = changed_at + np.where(running, ratings.cap_settle_s, stop_s)
-        if (slicing := draws.sliced[at] & ~running).any():
-            # A new cap can be checked only at the top of a slice. A stop may never take hold.
-            capped_at = self.capped_at[at] + ratings.cap_settle_s + PERIOD_S
-            stop_s = np.where(draws.running_share[at] < 1, stop_s, ratings.pause_settle_s)
-            settled_at = np.where(slicing, np.maximum(capped_at, changed_at + stop_s), settled_at)
+        throttled_at = np.maximum(self.at[at], self.rose_at[at] + SLOPE_S) + ratings.pause_settle_s
+        # A job that starts or resumes is the first to show what an earlier cap does.
+        capped_at = np.where(self._by_run[at], self.at[at], self.capped_at[at])
+        capped_at = np.where(draws.still[at], LONG_AGO, capped_at + ratings.cap_settle_s)
+        settled_at = np.maximum(throttled_at + draws.lag_s[at], capped_at)
         verified[at] = standing.heard[at] > settled_at + shown_s
         return verified
 
@@ -232,21 +221,18 @@ class Changes:
         self._sampled_at[fresh] = heard[fresh]
         return fresh
 
-    def prove_caps(
-        self, servers: Ints, draw_w: Floats, low_w: Floats, period_s: Floats, edge_w: Floats
-    ) -> None:
+    def prove_caps(self, servers: Ints, draw_w: Floats, low_w: Floats, period_s: Floats) -> None:
         """A reading proves a cap only if the job would not have given it with no cap.
 
         A draw under the cap shows only that the job wants no more at the moment. So does a draw at
         the cap, if that is also `low_w`, the bottom of the job's swing. Such a cap is proved only
-        once it has stood for the swing's whole `period_s`. A slice passes any cap on its way up and
-        down, so a reading there counts only if `edge_w`, the draw with no cap, is well over it.
+        once it has stood for the swing's whole `period_s`. No reading under a throttle proves one.
         """
         cap_w = self._cap_w[servers]
         pinned = np.abs(draw_w - cap_w) <= cap_w * self._misread
         outlasted = self._sampled_at[servers] > np.maximum(self.at[servers], self._since) + period_s
         pinned &= outlasted | (np.abs(low_w - cap_w) > 2 * cap_w * self._misread)
-        pinned &= edge_w > cap_w * (1 + 2 * self._misread)
+        pinned &= cap_w >= self._inventory.knee_w[servers]
         self.proved_cap_w[servers[pinned]] = cap_w[pinned]
 
     def learn_errors(self, servers: Ints, seen_w: Floats, capless: Mask) -> None:
@@ -287,22 +273,33 @@ class Changes:
 
     def likely_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
         """Readings are a second old, so these servers, which are changing, go by the model."""
-        cap_w = self._likely_caps_w(standing, draws, servers)
-        likely_w = draws[servers].level_w(cap_w, standing.running[servers]).copy()
-        longest_s = max(self._ratings.cap_settle_s, self._ratings.pause_settle_s)
-        moving = self._by_run[servers] & (self.at[servers] > standing.now - longest_s)
+        its, ratings, running = draws[servers], self._ratings, standing.running[servers]
+        cap_w, order_w = (
+            self._likely_caps_w(standing, draws, servers),
+            self.sloping_w(servers, standing.now),
+        )
+        order_w = np.where(standing.heard[servers] > LONG_AGO, order_w, standing.cap_w[servers])
+        likely_w = np.where(running | its.blind, its.bitten_w(order_w, cap_w, running), its.rest_w)
+        likely_w = np.where(order_w < its.knee_w, likely_w, its.under_w(cap_w, cap_w, running))
+        longest_s = max(ratings.cap_settle_s, ratings.pause_settle_s)
+        quick = self._by_run[servers] | (self.bitten_w[servers] < self.was_w[servers] - 1)
+        moving = quick & (self.at[servers] > standing.now - longest_s)
         if not len(at := servers[moving]):
             return likely_w
         elapsed_s, to_w, was_w = standing.now - self.at[at], likely_w[moving], self.was_w[at]
-        # One that runs, and was first seen above its level, is falling by a cap and not by a stop.
-        capped = standing.running[at] & (was_w > to_w)
-        left = np.where(
-            capped, cap_left(self._ratings, elapsed_s), stop_left(self._ratings, elapsed_s)
-        )
+        # One that was first seen above its level is falling by a cap, unless it is throttled.
+        capped = standing.running[at] & (was_w > to_w) & (self.bitten_w[at] >= was_w - 1)
+        left = np.where(capped, cap_left(ratings, elapsed_s), throttle_left(ratings, elapsed_s))
         # The level that it left is a bound, which a job that wants less than declared is under.
-        was_w = np.where(draws.empty[at], was_w, np.minimum(was_w, draws.high_w[at]))
+        was_w = np.where(draws.still[at], was_w, np.minimum(was_w, draws.high_w[at]))
         likely_w[moving] += (was_w - to_w) * left
         return likely_w
+
+    def sloping_w(self, servers: Ints, at: float) -> Floats:
+        """Each one's order, or how far its throttle has got toward that along a slope."""
+        order_w = self._cap_w[servers]
+        left = excess(1 - (at - self.rose_at[servers]) / SLOPE_S).clip(max=1)
+        return (order_w - excess(order_w - self.sloped_from_w[servers]) * left).astype(np.float32)
 
     @property
     def awaits_starts(self) -> bool:
@@ -317,7 +314,10 @@ class Changes:
         ratings, inventory = self._ratings, self._inventory
         shown_at = standing.heard - ratings.meter_lag_s
         shown = standing.running & (shown_at > self._started_at + ratings.pause_settle_s)
-        at = np.flatnonzero(shown & ~metered & standing.responsive & ~draws.blind & ~draws.empty)
+        at = np.flatnonzero(shown & ~metered & standing.responsive & ~draws.blind & ~draws.still)
+        at = at[
+            (standing.cap_w[at] >= draws.knee_w[at]) & (shown_at[at] > self.rose_at[at] + SLOPE_S)
+        ]
         started_at = self._started_at[at]
         self._started_at[np.flatnonzero(shown & (self._started_at > LONG_AGO))] = LONG_AGO
         if not len(at):
@@ -346,7 +346,9 @@ class Changes:
         """What is still to come of the raised caps that are seen to rise more slowly than rated."""
         ratings, cap_w = self._ratings, self._cap_w
         young = self.capped_at > standing.now - ratings.cap_settle_s - ratings.cap_check_s
-        at = np.flatnonzero(young & (self.from_w < cap_w) & among & standing.running)
+        at = np.flatnonzero(
+            young & (self.from_w < cap_w) & (cap_w >= draws.knee_w) & among & standing.running
+        )
         draw_w = self._reading_w[at]
         due_w = self.falling_cap_w(at, standing.heard[at] - ratings.meter_lag_s)
         due_w = np.minimum(due_w, draws.low_w[at])
@@ -363,12 +365,18 @@ class Changes:
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, level_w: Floats, draw_w: Floats
     ) -> None:
         running, heard, first = standing.running[at], standing.heard[at], self._cap_w[at] == 0
-        was_w = self._level_before_w(standing, draws, at, ran, draw_w)
-        falling = draw_w > FAR_ABOVE * np.where(running, standing.cap_w[at], level_w)
+        was_w, bitten_w = self._levels_before_w(standing, draws, at, ran, draw_w)
+        order_w, knee_w = standing.cap_w[at], draws.knee_w[at]
+        falling = draw_w > FAR_ABOVE * np.where(running & (order_w >= knee_w), order_w, level_w)
         # Load of no known job may be at the bottom of a swing, with its new cap yet to bite.
         unknown = running & (standing.phase[at] == Phase.EMPTY.value)
         seen_w = np.maximum(draw_w, draws.high_w[at] * unknown)
         was_w = np.where(first, np.where(falling, seen_w, level_w), was_w)
+        unbitten_w = draws[at].under_w(order_w, np.maximum(seen_w, knee_w), running)
+        self.bitten_w[at] = np.minimum(np.where(first, unbitten_w, bitten_w), was_w)
+        slopes = ~first & (self._cap_w[at] < knee_w) & (order_w > self._cap_w[at])
+        self.sloped_from_w[at] = np.where(slopes, self._cap_w[at], order_w)
+        self.rose_at[at[slopes]] = heard[slopes]
         # A reading stands through a trim only if it stood before it.
         stood = self.trimmed[at] | (heard > self.at[at] + self._ratings.cap_check_s)
         stood &= running == ran[at]  # A stop that is counted on for nothing may yet give all.
@@ -376,34 +384,24 @@ class Changes:
         self.was_w[at], self.at[at] = was_w, np.where(first & ~falling, LONG_AGO, heard)
         self.capped_at[at[first]] = self.at[at[first]]
         # A further cap starts from where that order has got to, and not from where it leads.
-        self.from_w[at] = np.where(first & falling & running, seen_w, self.from_w[at])
-        self._by_stop[at], self._by_run[at] = first | ran[at], first | (running != ran[at])
-        self.stopped_at[at] = np.where(self._by_stop[at], heard, self.stopped_at[at])
+        seen_w = np.where(order_w < knee_w, np.maximum(draws.high_w[at], knee_w), seen_w)
+        self.from_w[at] = np.where(first & falling, seen_w, self.from_w[at])
+        self._by_run[at] = first | (running != ran[at])
         started = running & ~ran[at] & ~first
         self._started_at[at[started]] = heard[started]
         self._note_ended(standing, at, level_w)
         self.error_w[at[~trimmed]] = self._error_samples[at[~trimmed]] = 0
         self._error_samples[at] //= 2
 
-    def _date_slices(
-        self, standing: Standing, draws: Draws, first_seen: Ints, draw_w: Floats, stopped_s: Floats
-    ) -> None:
-        """A reading from inside a slice is far over the server's level, and yet shows no change.
-
-        A new leader gets such a reading from a third of the sliced servers. It shows a new order
-        only if it is over the cap, was taken before the pause, or follows a stop that is not over.
-        """
-        at = first_seen[(draws.sliced & ~standing.running)[first_seen]]
-        at = at[(draw_w[at] <= FAR_ABOVE * standing.cap_w[at]) & (stopped_s[at] >= 0)]
-        self.found_slicing[at] = True
-        at = at[stopped_s[at] > self._ratings.pause_settle_s + draws.stop.lag_s[at]]
-        self.at[at] = self.capped_at[at] = LONG_AGO
-
-    def _level_before_w(
+    def _levels_before_w(
         self, standing: Standing, draws: Draws, at: Ints, ran: Mask, draw_w: Floats
-    ) -> Floats:
-        """A change can come before the last one has run its course. This sets the cap's anew."""
-        heard, to_w = standing.heard[at], standing.cap_w[at]
+    ) -> tuple[Floats, Floats]:
+        """`was_w` and `bitten_w`.
+
+        A change can come before the last one has run its course. This sets the cap's anew.
+        """
+        its, heard, order_w = draws[at], standing.heard[at], standing.cap_w[at]
+        to_w, had_w = np.maximum(order_w, its.knee_w), np.maximum(self._cap_w[at], its.knee_w)
         from_w = np.where(self._cap_w[at] > 0, self.falling_cap_w(at, heard), to_w)
         # It may have taken a raise that it never reported, and be falling from that.
         unreported = self._rise_cap_w[at] > to_w + 1
@@ -417,27 +415,36 @@ class Changes:
         lapsed = self._silent[at] & ran[at] & ~unreported & bitten
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
         from_w = np.where(lapsed, lapsed_w, from_w)
-        moved = (to_w != self._cap_w[at]) | unreported
+        moved = (to_w != had_w) | unreported | (self._cap_w[at] == 0)
         self.from_w[at[moved]] = self._start_w(at, from_w, to_w, draws)[moved]
         self.capped_at[at[moved]] = heard[moved]
         # A job that starts under a cap that is still falling starts above its level.
         ran = ran[at] | (standing.running[at] & (from_w > to_w + 1))
         # A rating is the longest that a cap takes, so a raise that is taken back may be over.
-        top_w = np.maximum(from_w, self._cap_w[at] * ((to_w < self._cap_w[at]) & ~lapsed))
-        was_w = draws[at].level_w(top_w.astype(np.float32), ran)
+        top_w = np.maximum(from_w, had_w * ((to_w < had_w) & ~lapsed)).astype(np.float32)
+        # So does one whose throttle is loosened under such a cap.
+        loosest_w = np.maximum(self._cap_w[at], self._rise_cap_w[at])
+        loosest_w = np.maximum(loosest_w, order_w * (from_w > to_w + 1))
+        was_w = its.under_w(loosest_w, top_w, ran)
         # Its meter may be ahead of what has been learned of its job.
         outgrown = ran & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
         was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)
         # A job that has gone is no longer in `draws`.
-        was_w = np.where(draws.empty[at], self._last_w[at], was_w)
-        left = stop_left(self._ratings, heard - self.at[at] - draws.stop.lag_s[at])
-        stopping_w: Floats = np.maximum(self.was_w[at] - was_w, 0) * left * ~ran
-        return was_w + stopping_w
+        was_w = np.where(draws.still[at], self._last_w[at], was_w)
+        left = throttle_left(self._ratings, heard - self.at[at] - its.lag_s)
+        unbitten_w = excess(self.was_w[at] - np.maximum(was_w, self.bitten_w[at])) * left
+        # Only an order that takes it to its floor begins with a dip.
+        running, deeper = standing.running[at], order_w < self._cap_w[at]
+        bitten_w = np.where(
+            deeper, its.bitten_w(order_w, top_w, running), its.under_w(order_w, top_w, running)
+        )
+        return was_w + unbitten_w, bitten_w
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
         left = cap_left(self._ratings, at - self.capped_at[servers])
-        return self._cap_w[servers] + (self.from_w[servers] - self._cap_w[servers]) * left
+        cap_w = np.maximum(self._cap_w[servers], self._inventory.knee_w[servers])
+        return cap_w + (self.from_w[servers] - cap_w) * left
 
     def _start_w(self, servers: Ints, from_w: Floats, to_w: Floats, draws: Draws) -> Floats:
         """A cap falls in a straight line, from no higher than the most that its job can want."""

@@ -42,7 +42,7 @@ class Diagnoser:
             case "off":
                 return self._of_being_off(node)
             case "paused":
-                return ServerCause("its job is paused or sliced")
+                return ServerCause("its job is paused")
         if node.shadow:
             return ServerCause("it is in shadow mode, so it is metered and never slowed")
         if not flags & leases.LEASED:
@@ -50,6 +50,8 @@ class Diagnoser:
                 "it has no lease, so it has capped itself",
                 "If this lasts, check the network from its relays to it.",
             )
+        if self._view.throttled[server]:
+            return ServerCause("the leader has throttled its job")
         if node.state == "capped":
             return ServerCause("the leader has capped it under what its job would draw")
         return ServerCause("it holds a lease, and nothing slows it")

@@ -12,18 +12,21 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Floats, Mask, between, excess, select
 from wattlease.control.frozen import freeze
 from wattlease.control.servers.draws import Draws
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.profiles import UNREGISTERED, Profiles
 from wattlease.control.servers.shown_draws import NONE_SHOWN, ShownDraws
 from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.servers.standing import Standing
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.stops import StopInterval
 from wattlease.control.units import Units
 from wattlease.model import leases
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
 
+AT_REST = 0.05
+"""A frozen server that reads within this share of the way from idle to its lowest cap has stopped:
+its throttle alone would leave twice as much."""
 RELEARN_S = 1.0
 """Servers report once in this time, so what jobs want is worked out no more often."""
 
@@ -120,12 +123,11 @@ class ServerConditions(NamedTuple):
 
     capless: Mask
     blind: Mask
-    empty: Mask
+    still: Mask
     dark: Mask
     """It is off, and draws nothing but its standby power."""
-    clock_in_doubt: Mask
-    """It runs, and would not begin to slice a gang."""
-    shift_s: Floats
+    unthrottled: Mask
+    """It has no throttle for its job, or its meter shows that the last one did not take."""
 
     @classmethod
     def of(
@@ -135,9 +137,16 @@ class ServerConditions(NamedTuple):
         off, has_job, phase = standing.off, standing.has_job, standing.phase
         # With no reading, anything may be running there.
         may_draw = has_job | (table.readings["draw_w"] == 0)
-        blind = (standing.flagged(leases.BLIND) | standing.overdue) & may_draw & ~off
+        blind = standing.flagged(leases.BLIND) & may_draw & ~off
         launched = standing.current & (phase > Phase.READY.value) & (phase < Phase.DONE.value)
-        at_work = launched | standing.doubted | standing.rising | standing.running
+        inventory, draw_w = allocations.inventory, table.readings["draw_w"]
+        rest_w = inventory.idle_w + AT_REST * (inventory.knee_w - inventory.idle_w)
+        at_work = (
+            (launched & ((draw_w > rest_w) | (draw_w == 0)))
+            | standing.doubted
+            | standing.rising
+            | standing.running
+        )
         if allocations.maintenance is None:
             # One that missed the end of maintenance does not cap itself when it is cut off.
             failing = failing | (table.spared() & ~off)
@@ -147,51 +156,55 @@ class ServerConditions(NamedTuple):
         return cls(
             capless=failing | blind,
             blind=blind,
-            empty=off | ~at_work | ~has_job,
+            still=(off | ~at_work | ~has_job) & ~blind,
             dark=(off & table.switches.dark) | standing.kept_off,
-            clock_in_doubt=standing.flagged(leases.CLOCK_DOUBT) & standing.running,
-            shift_s=standing.shift_s,
+            unthrottled=blind | standing.flagged(leases.NO_THROTTLE | leases.OVER_THROTTLE),
         )
+
+
+def floors_w(inventory: Inventory, least_share: Floats) -> Floats:
+    """`lever.floor_w` for every server."""
+    span_w = inventory.knee_w - inventory.idle_w
+    return np.minimum(np.ceil(inventory.idle_w + least_share * span_w - 0.01), inventory.knee_w)
 
 
 class DrawModels:
     def __init__(
-        self, wants: JobWants, conditions: ServerConditions, allocations: FrozenAllocations
+        self,
+        wants: JobWants,
+        conditions: ServerConditions,
+        allocations: FrozenAllocations,
+        inventory: Inventory,
     ) -> None:
-        self.wants, self._conditions = wants, conditions
-        inventory, stop = allocations.inventory, _stops(conditions, allocations)
+        """`inventory` has what has been measured of each type's caps and throttles."""
+        self.wants, self._conditions, self._inventory = wants, conditions, inventory
+        left = np.maximum(inventory.throttle_left, allocations.unsliced_share)
         self.most = Draws(
             select(conditions.dark, inventory.off_w, inventory.idle_w),
             *wants.most,
             conditions.capless,
             conditions.blind,
-            conditions.empty,
-            allocations.duty,
-            allocations.phase_s + conditions.shift_s,
-            stop.high,
-            inventory.site.ratings.pause_settle_s,
-            overshoot=inventory.site.slice_overshoot,
+            conditions.still,
+            inventory.idle_w,
+            inventory.knee_w,
+            floors_w(inventory, allocations.least_share),
+            np.maximum(left, conditions.unthrottled),
+            inventory.throttle_lag_s,
+            inventory.dip,
         )
-        """For bounds: no job wants less than it is declared to."""
-        self.likely = replace(self.most, **wants.seen._asdict(), stop=stop.likely, overshoot=0.0)
+        """For bounds: no job wants less than it is declared to, and no untried throttle works."""
+        left = np.maximum(inventory.throttle_left * ~inventory.untried, conditions.unthrottled)
+        self.likely = replace(self.most, **wants.seen._asdict(), left=left)
         """For estimates: each job wants what it has been seen to."""
-        self.least = self.likely if stop.low is stop.likely else replace(self.likely, stop=stop.low)
+        self.least = self.likely
         """For servers not read since they changed, which a baseline must not overstate."""
         if (over_w := wants.overstated_w) is not None:
             low_w, high_w = (np.maximum(x - over_w, inventory.idle_w + 1) for x in wants.seen)
             self.least = replace(self.least, low_w=low_w, high_w=high_w)
-        self.most = self.most.beside_unsliced(allocations.unsliced_share)
-        for part in (*stop, self.most, self.likely, self.least):
+        for part in (self.most, self.likely, self.least):
             freeze(part)
 
-    def hold_for(self, wants: JobWants, conditions: ServerConditions) -> bool:
+    def hold_for(self, wants: JobWants, conditions: ServerConditions, inventory: Inventory) -> bool:
         pairs = zip(conditions, self._conditions, strict=True)
-        return wants is self.wants and not any((new != old).any() for new, old in pairs)
-
-
-def _stops(conditions: ServerConditions, allocations: FrozenAllocations) -> StopInterval:
-    high, units = allocations.stop_curve, allocations.units
-    if conditions.clock_in_doubt.any():
-        sliced_gangs = units.servers(units.size > 1) & (allocations.duty > 0)
-        high = high.never_on(conditions.clock_in_doubt & sliced_gangs)
-    return StopInterval.of(high, ~units.parts.servers(allocations.stops.unknown))
+        same = wants is self.wants and inventory is self._inventory
+        return same and not any((new != old).any() for new, old in pairs)

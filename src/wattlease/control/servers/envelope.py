@@ -20,9 +20,6 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.units import Units
 from wattlease.model.leases import Phase
 
-FIRST_SLICE_SETTLES = 3
-"""A slice that begins before the stop has settled starts from higher up."""
-
 
 @dataclass
 class Envelope:
@@ -37,7 +34,7 @@ class Envelope:
     metered: Mask
     """Its last reading tells what it draws."""
     mean_w: Floats
-    """That reading, less its place in any pattern of slices."""
+    """That reading."""
     lapse_at: Floats
     """By when any lease that it may hold has ended, and its guard has seen to that."""
     error_w: Floats
@@ -57,19 +54,6 @@ class Envelope:
         self.copying = np.flatnonzero(self._may_copy())
         self.top_w = np.maximum(self.most_w(self.top_cap_w), self._unexplained_w())
         """The highest level that it has reported or may have been granted."""
-
-    @derived
-    def unsettled_slices(self) -> Mask:
-        """Until its cap has settled, its slices may be as tall as with none."""
-        young = self.changes.at > self.standing.now - self.inventory.ratings.cap_settle_s
-        return self.draws.sliced & ~self.standing.running & young & ~self.changes.found_slicing
-
-    @derived
-    def newly_sliced(self) -> Mask:
-        """Those of them whose draw need not follow its pattern at all."""
-        begun_s = FIRST_SLICE_SETTLES * self.inventory.ratings.pause_settle_s
-        young = self.changes.stopped_at + self.draws.stop.lag_s > self.standing.now - begun_s
-        return self.unsettled_slices & (young | self.top_run)
 
     def offset_w(self, scope: int) -> float:
         if scope == WHOLE_SITE:
@@ -102,7 +86,9 @@ class Envelope:
     @derived
     def loosest_cap_w(self) -> Floats:
         """The highest cap that may be in force. One that is new may not have taken hold."""
-        return select(self.verified, self.top_cap_w, self.inventory.peak_w)
+        settled = self.standing.heard > self.changes.capped_at + self.inventory.ratings.cap_check_s
+        cap_w = np.maximum(self.top_cap_w, self.inventory.knee_w)
+        return select(settled | self.verified, cap_w, self.inventory.peak_w)
 
     def _rack_error_w(self, rack: int, among: Mask) -> float:
         """A rack has too few servers for one's shortfall to make up for another's excess."""
@@ -128,9 +114,15 @@ class Envelope:
             told | (phase == Phase.FETCHING.value) | (phase == Phase.SAVING.value)
         ) & ~standing.off
 
-    def most_w(self, cap_w: Floats) -> Floats:
-        """Its highest level under these caps, if its job runs whenever it may."""
-        most_w: Floats = self.draws.level_w(cap_w, self.top_run).copy()
+    def most_w(self, cap_w: Floats, in_force_w: Floats | None = None) -> Floats:
+        """Its highest level under these orders, if its job runs whenever it may.
+
+        With `in_force_w`, only their throttles have taken, and those are the caps.
+        """
+        if in_force_w is None:
+            most_w: Floats = self.draws.level_w(cap_w, self.top_run).copy()
+        else:
+            most_w, cap_w = self.draws.under_w(cap_w, in_force_w, self.top_run), in_force_w
         if self.standing.off.any():  # One that is off, unless we keep it so, can boot at any time.
             most_w = np.maximum(most_w, self.inventory.idle_w * ~self.standing.kept_off)
         self.add_checkpoints(most_w, cap_w)
@@ -140,5 +132,8 @@ class Envelope:
         """Add, in place, what the servers draw that may be copying one, up to these caps."""
         inventory, at = self.inventory, self.copying
         if len(at := at if among is None else at[among[at]]):
-            room_w = np.where(self.draws.capless[at], inventory.peak_w[at], cap_w[at]) - level_w[at]
+            draws = self.draws
+            # A throttle bounds a save too, but only as far as it works on all that draws there.
+            top_w = np.where(draws.left[at] > 0, np.maximum(cap_w[at], draws.knee_w[at]), cap_w[at])
+            room_w = np.where(draws.capless[at], inventory.peak_w[at], top_w) - level_w[at]
             level_w[at] += between(room_w, 0, inventory.checkpoint_w[at])

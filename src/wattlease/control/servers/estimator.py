@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Floats, Ints, Mask, between, select
+from wattlease.control.arrays import Floats, Mask, between, select
 from wattlease.control.frozen import alias, freeze, thawed
 from wattlease.control.servers.allocations import Allocations, AllocationStamp
 from wattlease.control.servers.changes import Changes
@@ -35,31 +35,20 @@ JUST_RAISED = 0.04
 """A reading is further under its level than this only by a swing, or while a raise lands."""
 
 
-class _Means(NamedTuple):
-    """What the last look made of the readings of sliced servers."""
-
-    slicing: Mask
-    heard: Floats
-    mean_w: Floats
-
-
 class Knowledge(NamedTuple):
     """All that one look hands on to the next. It is frozen, like the view."""
 
     changes: Changes
     occupancy: Occupancy
     profiles: Profiles
-    paused_by: Floats
     models: DrawModels | None = None
     allocations: tuple[AllocationStamp, FrozenAllocations] | None = None
-    means: _Means | None = None
 
     @classmethod
     def none(cls, allocations: Allocations, since: LeaseTime, calendar_s: float) -> "Knowledge":
         inventory = allocations.inventory
         occupancy = Occupancy(allocations, since, calendar_s)
-        paused_by = np.full(inventory.count, NEVER)
-        return cls(Changes(inventory, since), occupancy, Profiles(inventory), paused_by)
+        return cls(Changes(inventory, since), occupancy, Profiles(inventory))
 
 
 class Measurements(NamedTuple):
@@ -91,6 +80,14 @@ class Sightings(NamedTuple):
     """By server: the latest time from which a lease that we do not know of can count."""
     scheduler: SchedulerReport
     measured: Measurements
+
+
+def obeyed_w(table: ServerTable, standing: Standing, draws: Draws) -> Floats:
+    """Each server's level once it has obeyed. Its agent goes no lower than its job allows."""
+    only_capped = standing.flagged(leases.NO_THROTTLE) | (standing.phase < Phase.RUNNING.value)
+    floor_w = select(only_capped, draws.knee_w, draws.floor_w)
+    ordered_w = table.cap_w * (table.run | ~standing.running)
+    return np.minimum(np.maximum(ordered_w, floor_w), standing.cap_w)
 
 
 class Estimator:
@@ -126,14 +123,13 @@ class Estimator:
     def look(self) -> tuple[SiteSnapshot, Knowledge]:
         changes, readings = self._changes, self._server_table.readings
         changes.note_raises(self._sightings.raised_cap_w)
-        muster = self.muster_type(self._allocations, self._server_table, self._known.paused_by)
+        muster = self.muster_type(self._allocations, self._server_table)
         standing = muster.take(self._sightings.now)
         measured = standing.current & (readings["want_w"] > 0)
         models = self._models(standing, measured)
         measured = self._smoothed.with_found(measured) & standing.current
         level_w = models.most.level_w(standing.cap_w, standing.running)
-        changes.note(standing, models.most, level_w, readings["draw_w"], readings["stopped_s"])
-        changes.date_freezes(standing, models.most, readings["stopped_s"])
+        changes.note(standing, models.most, level_w, readings["draw_w"])
         changes.date_orders(self._known.changes.at, self._server_table.obeyed_at, models.most)
         envelope = self._envelope(standing, models, level_w)
         snapshot = self._snapshot(
@@ -143,8 +139,7 @@ class Estimator:
         for part in (snapshot, envelope, standing, *learned):
             freeze(part)
         allocations = self._stamp, self._allocations
-        means = _Means(models.most.sliced & ~standing.running, standing.heard, envelope.mean_w)
-        return snapshot, Knowledge(*learned, standing.paused_by, models, allocations, means)
+        return snapshot, Knowledge(*learned, models, allocations)
 
     def _models(self, standing: Standing, measured: Mask) -> DrawModels:
         allocations, table, last = self._allocations, self._server_table, self._known.models
@@ -159,12 +154,11 @@ class Estimator:
             )
             shown = shown.after(standing, table, unwatched, wants.most.high_w, self._site)
             wants = wants.with_shown(shown, self._inventory.peak_w)
-        sliced, draw_w = allocations.duty > 0, table.readings["draw_w"]
-        failing = self._changes.failing(standing, wants.seen.low_w, sliced, draw_w)
+        failing = self._changes.failing(standing, wants.seen.low_w, table.readings["draw_w"])
         conditions = ServerConditions.of(standing, failing, allocations, table)
-        if last and last.hold_for(wants, conditions):
+        if last and last.hold_for(wants, conditions, self._inventory):
             return last
-        return DrawModels(wants, conditions, allocations)
+        return DrawModels(wants, conditions, allocations, self._inventory)
 
     def _guess_w(self, envelope: Envelope, models: DrawModels) -> Floats:
         """Each server's draw now: its reading, or the model's figure if that tells more."""
@@ -184,7 +178,10 @@ class Estimator:
     def _envelope(self, standing: Standing, models: DrawModels, level_w: Floats) -> Envelope:
         changes, timing, draws = self._changes, self._site.timing, models.most
         verified = changes.verified(standing, draws)
-        metered, mean_w = self._metered(standing, draws, verified), self._mean_w(standing, models)
+        metered, mean_w = (
+            self._metered(standing, draws, verified),
+            self._server_table.readings["draw_w"],
+        )
         changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
         quiet_since, graces = self._sightings.quiet_since, self._server_table.graces
@@ -211,23 +208,7 @@ class Estimator:
         metered = verified | self._changes.trimmed | allocations.unregistered
         metered &= ~standing.unclaimed | standing.running
         metered &= standing.responsive & ~draws.blind & (~allocations.asleep | allocations.waking)
-        # A reading tells a sliced server's mean only with its place in the pattern.
-        placed = self._server_table.readings["stopped_s"] >= 0
-        return metered & (~draws.sliced | standing.running | placed)
-
-    def _mean_w(self, standing: Standing, models: DrawModels) -> Floats:
-        """Each reading, less its place in any pattern of slices."""
-        readings = self._server_table.readings
-        if not (slicing := models.likely.sliced & ~standing.running).any():
-            return readings["draw_w"]
-        mean_w = readings["draw_w"].copy()
-        if models is self._known.models and (means := self._known.means):
-            same = slicing & means.slicing & (means.heard == standing.heard)
-            mean_w, slicing = select(same, means.mean_w, mean_w), slicing & ~same
-        if len(at := np.flatnonzero(slicing)):
-            shown_s = readings["stopped_s"][at] - self._site.ratings.meter_lag_s
-            mean_w[at] -= models.likely[at].above_mean_w(standing.cap_w[at], shown_s)
-        return mean_w
+        return metered
 
     def _learn_errors(
         self, standing: Standing, models: DrawModels, steady: Mask, mean_w: Floats, level_w: Floats
@@ -235,6 +216,7 @@ class Estimator:
         """Hold each new reading of a `steady` server against its level, and against its cap."""
         changes, draws, cap_w, site = self._changes, models.most, standing.cap_w, self._site
         usual_w = models.likely.level_w(cap_w, standing.running)
+        steady &= ~standing.flagged(leases.DIPPING | leases.OVER_THROTTLE)
         steady &= ~draws.capless & (standing.phase != Phase.SAVING.value)
         if standing.now < self._server_table.since + site.ratings.cap_check_s + site.timing.renew_s:
             # A low reading may be of a server that the last leader had just raised.
@@ -243,8 +225,7 @@ class Estimator:
         profiles, workload = self._profiles, self._allocations.workload[at]
         period_s = (profiles.swing_period_s * (profiles.swing > 0))[workload]
         draw_w = self._server_table.readings["draw_w"][at]
-        free_w = self._on_edges_w(standing, models.likely, at)
-        changes.prove_caps(at, draw_w, models.likely.low_w[at], period_s, free_w)
+        changes.prove_caps(at, draw_w, models.likely.low_w[at], period_s)
         # Anywhere between what it was seen to draw and what it may, a reading shows no error.
         seen_w = (mean_w - between(mean_w, usual_w, level_w))[at]
         if (stray := self._allocations.unregistered).any():
@@ -254,18 +235,6 @@ class Estimator:
         # Swings have their own cover, so a reading is held against the nearer of the two phases.
         swing_w = draws.swing_w(cap_w, standing.running)[at]
         changes.learn_errors(at, seen_w - np.sign(seen_w) * swing_w, draws.capless)
-
-    def _on_edges_w(self, standing: Standing, likely: Draws, servers: Ints) -> Floats:
-        """The least that each would read with no cap, if read off a slice's top. Else NEVER."""
-        free_w = np.full(len(servers), NEVER)
-        if (slicing := likely.sliced[servers] & ~standing.running[servers]).any():
-            at = servers[slicing]
-            draws, peak_w = likely[at], self._inventory.peak_w[at]
-            shown_s = self._server_table.readings["stopped_s"][at] - self._site.ratings.meter_lag_s
-            there_w = draws.stopped_w(peak_w) + draws.above_mean_w(peak_w, shown_s)
-            least_w = there_w - (draws.high_w - draws.low_w) / 2
-            free_w[slicing] = np.where(there_w < draws.running_w(peak_w) - 1, least_w, NEVER)
-        return free_w
 
     def _snapshot(
         self, envelope: Envelope, likely: Draws, measured: Mask, estimate_w: Floats
@@ -301,9 +270,7 @@ class Estimator:
             phase=standing.phase,
             current=standing.current,
             running=standing.running,
-            cap_w=select(
-                claimable, server_table.cap_w, np.minimum(server_table.cap_w, standing.cap_w)
-            ),
+            cap_w=select(claimable, server_table.cap_w, obeyed_w(server_table, standing, draws)),
             run=(server_table.run | ~allocations.pausable) & runs,
             meter_fault=self._sightings.measured.meter_fault,
             unsure_inventory=self._sightings.measured.unsure_inventory,

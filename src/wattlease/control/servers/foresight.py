@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Mask
+from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.frozen import alias, derived, freeze, thawed
 from wattlease.control.servers.allocations import Allocations
-from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings
+from wattlease.control.servers.estimator import Estimator, Knowledge, Sightings, obeyed_w
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import LATE_ANSWER
@@ -57,7 +57,11 @@ class LastLook:
         """Those of them that have been told to go lower than the view has them."""
         view, table, standing = self.view, self.table, self.view.envelope.standing
         stops = standing.running & ~standing.pausing & ~table.run & view.allocations.pausable
-        return ((table.cap_w < standing.cap_w) | stops) & self.may_answer & (table.rise_cap_w == 0)
+        lower = (self._obeyed_w() < standing.cap_w) | stops
+        return lower & self.may_answer & (table.rise_cap_w == 0)
+
+    def _obeyed_w(self) -> Floats:
+        return obeyed_w(self.table, self.view.envelope.standing, self.view.draws)
 
     def once_obeyed(self, servers: Mask, at: LeaseTime) -> SiteSnapshot:
         """The view, had these servers reported at that time that they have obeyed their orders."""
@@ -66,9 +70,10 @@ class LastLook:
         stops = servers & view.running & ~table.run & view.allocations.pausable
         flags = readings["flags"]
         flags -= (flags & leases.RUN) * stops
-        flags[stops & (view.allocations.pause_s > 0)] |= leases.PAUSING
-        np.minimum(readings["cap_w"], table.cap_w, out=readings["cap_w"], where=servers)
-        readings["heard"][servers], readings["stopped_s"][stops] = at, -1
+        np.minimum(readings["cap_w"], self._obeyed_w(), out=readings["cap_w"], where=servers)
+        readings["heard"][servers] = at
+        # Its last reading must not pass for one of a job that has come to rest.
+        np.copyto(readings["draw_w"], view.inventory.knee_w, where=stops)
         readings["term"][servers] = table.term
         # A look takes a silent server's low reading for a cap that has bitten already.
         np.copyto(readings["draw_w"], view.envelope.standing.cap_w, where=servers & view.silent)

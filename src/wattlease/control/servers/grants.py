@@ -158,9 +158,6 @@ class Grants:
     def flush(self, now: LeaseTime) -> None:
         """Send new orders and tasks."""
         server_table = self._server_table
-        for server, task in server_table.tasks:
-            self.give(server, task)
-        server_table.tasks.clear()
         changed: set[int] = set()
         if self._flushed_number != server_table.table_number:
             self._flushed_number = server_table.table_number
@@ -237,7 +234,7 @@ class Grants:
         table = np.empty(len(servers), ORDER)
         table["sequence"] = server_table.sequence[servers]
         table["cap_w"] = server_table.cap_w[servers]
-        table["run"] = server_table.run[servers] | server_table.pause_withheld[servers]
+        table["run"] = server_table.run[servers]
         table["raise_from"] = server_table.raise_from[servers]
         table["raise_s"] = server_table.raise_until[servers] - quoted_at
         pusher = self._pushers.relay[servers]

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
-from wattlease.model import slice_gaps
 from wattlease.model.api import EventRequest, GetOffer
+from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
 from wattlease.model.site import Site
 
@@ -20,8 +20,6 @@ class Inventory:
         self.count = len(site.servers)
         self.halls = len(site.halls)
         self.silent_budget = site.silent_budget
-        self.gap_w = slice_gaps.kept_free_w(site)
-        """Of the ramp limit: what is kept for the worst gap in the slices."""
         self.names = site.column("name")
         self.ratings = site.ratings
         """The site's, but that caps count as slow as they have been seen to be."""
@@ -36,6 +34,17 @@ class Inventory:
         self.type = numbered(site.column("type"), self.type_index)
         self.idle_w = self._by_type("idle_w")
         self.min_cap_w = self._by_type("min_cap_w")
+        self.knee_w = self.min_cap_w.copy()
+        """The same, whether or not it is in shadow. An order under this is a throttle."""
+        self.dip = self.rated_dip = np.array([*dip_factors(site).values()], np.float32)[self.type]
+        """As `dip_factors` gives it, or 1 where caps are not known to be quick enough for that."""
+        self.throttle_left = np.ones(self.count, np.float32)
+        self.throttle_lag_s = np.zeros(self.count, np.float32)
+        """As in `Draws`, by what the log says of its type. Until then a throttle gives nothing."""
+        self.lags_s: list[float] = []
+        """One for each type whose throttle is slow."""
+        self.untried = np.ones(self.count, bool)
+        """The log does not say what its type's throttle gives."""
         self.safe_cap_w = self._by_type("leaseless_cap_w")
         self.peak_w = self._by_type("peak_w")
         self.off_w = self._by_type("off_w")
@@ -80,6 +89,19 @@ class Inventory:
         whole.site, whole.shadow = replace(self.site, control=None), ~self._everywhere
         whole.min_cap_w, whole.safe_cap_w = map(self._by_type, ("min_cap_w", "leaseless_cap_w"))
         return whole
+
+    def throttle_s(self, within_s: float) -> float:
+        """How long the slowest throttle takes, of those that take no longer than this."""
+        rated_s = min(self.ratings.pause_settle_s, within_s)
+        return max([rated_s, *(rated_s + x for x in self.lags_s if rated_s + x <= within_s)])
+
+    def with_throttles_as_rated(self) -> "Inventory":
+        """As if each type that has yet to be tried had been seen to do what the site file says."""
+        tried = copy(self)
+        tried.throttle_left = self.throttle_left * ~self.untried
+        tried.untried = tried.untimed = ~self._everywhere
+        tried.dip = np.where(self.untimed, self.rated_dip, self.dip)
+        return tried
 
     @property
     def most_in_a_hall(self) -> dict[str, int]:

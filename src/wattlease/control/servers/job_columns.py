@@ -9,8 +9,6 @@ from numpy.typing import NDArray
 from wattlease.control.arrays import NEVER, Mask
 from wattlease.control.frozen import alias, freeze
 from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.stop_profiles import StopProfiles
-from wattlease.control.servers.stops import StopCurve
 from wattlease.control.servers.traits import TRAITS, Traits
 from wattlease.control.units import TraitColumns, Units
 from wattlease.ledger.records import JobRecord, State
@@ -36,19 +34,16 @@ class JobColumns:
         self.workload = np.zeros(count, int)
         self.unrehearsed = np.zeros(count, bool)
         """At a job's first server: it is unmodified, and no order to save has been tried on it."""
-        self.phase_s = np.zeros(count, np.float32)
         self._traits = np.full(count + 1, np.array(tuple(Traits()), TRAITS))
         """At a job's first server. The last row stands for a server with no job."""
         self._unit_head = np.arange(count)
         """At a job's first server: the head of the unit of which it is a part."""
         self._parts: dict[str, dict[int, JobSpec]] = {}
         """By another scheduler's name for a job: its placed parts, by their numbers."""
-        self._own_stop = np.full((len(StopCurve._fields), count), np.nan)
-        """At a job's first server: what its own stop gave, if that has been measured."""
         self.tenants_revision = np.full(count, -1)
         """-1 unless the server is shared."""
         self.unsliced_share = np.zeros(count, np.float32)
-        """The most of its draw above idle that may belong to tenants that no pause stops."""
+        """The most of its draw above idle that may belong to tenants that may not be slowed."""
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.checkpoint_every_s = np.zeros(count)
@@ -76,10 +71,6 @@ class JobColumns:
         """All the placed parts of this part's job. Most jobs have only the one."""
         return list(self._parts.get(spec.external or "", {}).values()) or [spec]
 
-    def voids_stop(self, workload: str) -> bool:
-        """Whether the log's stops of a workload were measured against other ratings than these."""
-        return False
-
 
 class FrozenAllocations(JobColumns, TraitColumns):
     """The columns at one moment, with the load that belongs to no job of the ledger's.
@@ -105,11 +96,7 @@ class FrozenAllocations(JobColumns, TraitColumns):
             live._traits,
             None if live.inventory.site.control is None else live.left_alone,
         )
-        self.stops = self._stop_profiles(live, state)
-        """By part."""
-        self.stop_curve = StopCurve(*map(self.units.parts.spread, self.stops.by_job))
-        for part in (self.units, self.stops, self.stop_curve):
-            freeze(part)
+        freeze(self.units)
         self._catch_up(live, state)
 
     def caught_up(self, live: JobColumns, state: State) -> "FrozenAllocations":
@@ -128,15 +115,6 @@ class FrozenAllocations(JobColumns, TraitColumns):
         """The log was restored, and servers have yet to say what runs on them."""
         self.has_reserves = bool(state.reserves)
         freeze(self)
-
-    def _stop_profiles(self, live: JobColumns, state: State) -> StopProfiles:
-        heads = self.units.parts.heads
-        sliced = self.units.duty[self.units.of_part] > 0
-        stops = StopProfiles(self.inventory.site, sliced, live._own_stop[:, heads])
-        names = self.inventory.workload_index
-        void = np.isin(self.workload[heads], [n for x, n in names.items() if live.voids_stop(x)])
-        stops.inherit(state, self.number[heads] * ~void, self.workload[heads], sliced)
-        return stops
 
     def column(self, name: str) -> NDArray[Any]:
         return self.units.column_by_server(name)

@@ -109,6 +109,7 @@ def _with_slowdowns_seen(snapshot: SiteSnapshot) -> Profiles:
     if not ((reported > 0) & (cap_w[units.heads] < want_w)).any():
         return snapshot.profiles
     steady = snapshot.verified & snapshot.responsive & snapshot.measured & snapshot.running
+    steady &= cap_w >= snapshot.inventory.knee_w  # A throttle slows a job by another law.
     if units.parts is not units:  # One speed says nothing of which of several workloads set it.
         steady &= snapshot.allocations.workload == snapshot.allocations.workload[units.head]
     sure = units.tally(~steady | (snapshot.phase == Phase.HELD)) == 0

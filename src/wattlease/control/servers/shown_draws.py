@@ -41,7 +41,7 @@ class ShownDraws(NamedTuple):
         working = standing.running[servers] & (standing.phase[servers] == Phase.RUNNING.value)
         heard = standing.heard[servers]
         since = np.where(working, np.minimum(since, heard), NEVER)
-        # An earlier reading may show a checkpoint, the overshoot of a slice, or another job.
+        # An earlier reading may show a checkpoint or another job.
         own = heard > since + site.timing.renew_s + ratings.meter_lag_s + ratings.pause_settle_s
         error = ratings.meter_bias + NOISE_SIGMAS * ratings.meter_noise + 1e-3
         over = own & (draw_w > np.maximum(high_w[servers], top_w) * (1 + error))

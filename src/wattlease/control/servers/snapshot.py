@@ -4,12 +4,11 @@ It is frozen. Its arrays are read-only, and nothing that it refers to changes af
 gives the same answers later, or in another process.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, excess
+from wattlease.control.arrays import Floats, Ints, Mask, select
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.draws import Draws
@@ -19,14 +18,11 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.job_columns import FrozenAllocations
 from wattlease.control.servers.overheads import OverheadCurve
 from wattlease.control.servers.profiles import Profiles
-from wattlease.control.servers.ripple import Pulses
 from wattlease.control.servers.smoothed import SmoothedServers
 from wattlease.control.servers.turns import JobTurns
 from wattlease.control.units import Units
-from wattlease.model.draws import cap_left
 from wattlease.model.jobs import JobSpec
-from wattlease.model.leases import RUN, STUCK
-from wattlease.model.slices import PERIOD_S, SLOT_S
+from wattlease.model.leases import NO_THROTTLE, RUN, Phase
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -152,7 +148,7 @@ class SiteSnapshot:
 
     @derived
     def declines_pause(self) -> Mask:
-        """It has answered an order to pause and runs on, as a gang does with a clock in doubt."""
+        """It has answered an order to pause, and runs on since it may not be frozen."""
         declines: Mask = ~self.run & (self.flags & RUN != 0)
         at = np.flatnonzero(declines)
         declines[at] = self.envelope.server_table.acknowledged(at)
@@ -200,89 +196,28 @@ class SiteSnapshot:
         return self.envelope.offset_w(scope)
 
     @derived
-    def pulses(self) -> Pulses:
-        """By job: its slices once its orders have landed, under the caps now in force."""
-        return self.pulses_under(self.run)
-
-    def pulses_under(self, run: Mask) -> Pulses:
-        """The same under these orders, which silent servers do not get."""
-        paused = ~np.where(self.silent, self.top_run, run)
-        return self.draws.pulses(self.units, self._pulse_cap_w, paused)
-
-    def lasting_pulses(self, run: Mask) -> Pulses:
-        """The same once every cap has taken hold that is not known to be stuck.
-
-        A pulse that is counted too high hides the gap that it would leave, so neither bounds both.
-        """
-        draws = self.draws.with_capless(self.draws.capless & (self.flags & STUCK != 0))
-        return draws.pulses(self.units, self.cap_w, ~np.where(self.silent, self.top_run, run))
-
-    @derived
-    def _pulse_cap_w(self) -> Floats:
-        settling = self.changed_at + self.ratings.cap_settle_s > self.now
-        return np.where(settling, self.inventory.peak_w, self.top_cap_w)
-
-    def ripple_w(self, scope: int) -> float:
-        """How far slices take the scope above the sum of its levels."""
-        if not self.draws.sliced.any():
-            return 0.0
-        if scope not in self._ripples_w:
-            ripple_w = self.ripple_under_w(self.run, scope) + self.former_slices_w(scope)
-            self._ripples_w[scope] = float(ripple_w.max())
-        return self._ripples_w[scope]
-
-    def ripple_from_w(self, at: LeaseTime, scope: int) -> float:
-        """The same from `at` on. It may be highest as the caps are then, or once they settle."""
-        paused = ~np.where(self.silent, self.top_run, self.run)
-        if not (self.draws.sliced & paused).any():
-            return self.ripple_w(scope)
-        lasting_w = np.where(self.silent, self.top_cap_w, self.cap_w)
-        capped_at = np.where(lasting_w < self.top_cap_w, self.now, self.changed_at)
-        left = cap_left(self.ratings, (at - capped_at).astype(np.float32))
-        to_come_w = excess(self.draws.high_w - lasting_w) * left * paused
-        caps_w = (lasting_w, lasting_w + to_come_w) if to_come_w.any() else (lasting_w,)
-        ripples_w = [self._ripple_of_w(paused, scope, cap_w) for cap_w in caps_w]
-        return float((np.max(ripples_w, axis=0) + self.former_slices_w(scope)).max())
-
-    def former_slices_w(self, scope: int) -> Floats | float:
-        """By slot: what jobs that have just been shifted may add, in their former slices."""
-        shifts, heads = self.envelope.server_table.shifts, self.units.heads
-        if (doubled := shifts.doubled(self.now)) is None:
-            return 0.0
-        start_s = (self.allocations.phase_s + shifts.former_s)[heads]
-        # One whose order was lost has only those, and is back in the ripple.
-        moved = doubled[heads] & (np.abs(start_s - self.pulses.start_s) > SLOT_S / 2)
-        former = replace(self.pulses, start_s=start_s)[moved & self.units.within(scope)]
-        return former.ripple_w() + float((former.height_w * former.length_s).sum()) / PERIOD_S
-
-    def ripple_now_w(self, scope: int) -> float:
-        """The same at this moment. Slices that are only beginning fill no gap for certain."""
-        settled, ordered = ~self.top_run & ~self.envelope.newly_sliced, ~self.run | self.silent
-        if not (self.draws.sliced & (ordered | ~self.top_run) & (settled != ordered)).any():
-            return self.ripple_w(scope)
-        return max(self.ripple_w(scope), float(self._ripple_of_w(settled, scope).max()))
-
-    def ripple_under_w(self, run: Mask, scope: int) -> Floats:
-        """By slot: a scope's ripple under these orders, which silent servers do not get."""
-        return self._ripple_of_w(~np.where(self.silent, self.top_run, run), scope)
-
-    def _ripple_of_w(self, paused: Mask, scope: int, cap_w: Floats | None = None) -> Floats:
-        cap_w = self._pulse_cap_w if cap_w is None else cap_w
-        if self.units.cross(scope):  # Such a unit may be sliced on one side and not on the other.
-            paused = paused & self.inventory.within(scope)
-        pulses = self.draws.pulses_over_level(self.units, cap_w, paused)
-        return pulses.ripple_w(self.units.within(scope))
-
-    @derived
-    def _ripples_w(self) -> dict[int, float]:
-        return {}
-
-    @derived
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
         return np.where(
             self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w
         )
+
+    @derived
+    def floor_w(self) -> Floats:
+        """The lowest order that is of use: that cap, or a throttle that has been seen to work."""
+        return select(self.throttles, self.draws.floor_w, self.least_cap_w)
+
+    @derived
+    def throttles(self) -> Mask:
+        """Its job has been launched and allows a throttle, and its server has one that counts."""
+        able = (self.inventory.throttle_left < 1) & (self.flags & NO_THROTTLE == 0)
+        able &= self.phase >= Phase.RUNNING.value
+        return able & (self.draws.floor_w < self.draws.knee_w) & ~self.allocations.full_speed
+
+    @derived
+    def throttled(self) -> Mask:
+        """Once its orders have landed."""
+        return self.cap_w < self.inventory.knee_w - 0.5
 
     @derived
     def most_cap_w(self) -> Floats:
@@ -332,18 +267,6 @@ class SiteSnapshot:
             trough_w = self.smoothed.trough_w * (1 - 2 * self.ratings.meter_bias / np.sqrt(meters))
             step_w[at] = np.maximum(np.where(free, high_w[at], cap_w) - trough_w, 0)
         return step_w
-
-    @derived
-    def slices_room_w(self) -> float:
-        """What slices may have of the ramp limit, beside the widest step, a resume and a gap."""
-        return self.room_beside_w(self.units.sum(self.step_w))
-
-    def room_beside_w(self, job_steps_w: Floats) -> float:
-        inventory = self.inventory
-        widest_w = float(job_steps_w.max(initial=self.stray_step_w))
-        resume_w = float((inventory.min_cap_w - inventory.idle_w).max(initial=0))
-        room_w = ramp_limit.step_beside_w(inventory.site, widest_w + inventory.gap_w)
-        return max(room_w - resume_w, 0.0)
 
     @derived
     def busy_w(self) -> Floats:

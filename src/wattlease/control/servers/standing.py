@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask, select
+from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, select
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.job_columns import FrozenAllocations, JobColumns
 from wattlease.control.servers.state import ServerTable
@@ -36,17 +36,12 @@ class Standing:
     """It reports the instance that the ledger puts there."""
     running: Mask
     pausing: Mask
-    paused_by: Floats
-    """While it runs on to a safe point: when it will have got there."""
-    overdue: Mask
-    """Its pause has taken longer than its job declared, and has to be made up for elsewhere."""
+    """It has been told to pause, and runs on to a safe point under its throttle."""
     doubted: Mask
     """Anything may run there, under any cap that an earlier leader could have granted."""
     former_cap_w: Floats
     former_run: Mask
     """The most that an earlier leader could have granted it."""
-    shift_s: Floats
-    """Of its slices, once the orders already given have landed."""
     unclaimed: Mask
     """After a restore it has an instance that the log lacks, whose draw and pause are unknown."""
     rising: Mask
@@ -75,14 +70,10 @@ def found_off(server_table: ServerTable, allocations: JobColumns) -> Mask:
 
 
 class Muster:
-    def __init__(
-        self, allocations: FrozenAllocations, server_table: ServerTable, paused_by: Floats
-    ) -> None:
-        """`paused_by` is that of the last `Standing`."""
+    def __init__(self, allocations: FrozenAllocations, server_table: ServerTable) -> None:
         self._allocations, self._server_table = allocations, server_table
         self._inventory = allocations.inventory
         self._timing = self._inventory.site.timing
-        self._paused_by = paused_by
 
     def take(self, now: LeaseTime) -> Standing:
         server_table, allocations, timing = self._server_table, self._allocations, self._timing
@@ -96,14 +87,12 @@ class Muster:
         has_job = allocations.head >= 0
         current = has_job & (readings["token"] == allocations.token)
         pausing = (flags & leases.PAUSING != 0) & current & ~off
-        paused_by, overdue = self._pauses(pausing, responsive, now)
         running = (known & (flags & leases.RUN != 0)) | (~known & has_job)
         running = (running | pausing | allocations.unregistered) & ~off
         # An old report of an instance that has since been proved stopped.
         running &= responsive | has_job | allocations.dead
         silent = ~responsive & ~off & ~allocations.asleep
-        shift_s = server_table.shifts.shift_s(heard, now)
-        former_cap_w, former_run, shift_s = self._former_grants(silent & ~in_term, shift_s)
+        former_cap_w, former_run = self._former_grants(silent & ~in_term)
         running &= former_run | known
         return Standing(
             now=now,
@@ -119,38 +108,26 @@ class Muster:
             current=current,
             running=running,
             pausing=pausing,
-            paused_by=paused_by,
-            overdue=overdue,
             doubted=(~in_term & has_job & ~off) | (silent & self._unaccounted(known, has_job)),
             former_cap_w=former_cap_w,
             former_run=former_run,
-            shift_s=shift_s,
             unclaimed=self._unclaimed(current) & ~off,
             rising=(server_table.rise_cap_w > 0) & ~off,
             grace_s=server_table.graces.held_s if server_table.graces else None,
         )
 
-    def _former_grants(self, unheard: Mask, shift_s: Floats) -> tuple[Floats, Mask, Floats]:
-        """Its peak, the right to run and this shift, unless the log has them for its instance."""
+    def _former_grants(self, unheard: Mask) -> tuple[Floats, Mask]:
+        """Its peak and the right to run, unless the log has them for its instance."""
         ceilings, jobs, peak_w = (
             self._server_table.inherited,
             self._allocations,
             self._inventory.peak_w,
         )
         if ceilings is None:
-            return peak_w, self._inventory.within(WHOLE_SITE), shift_s
+            return peak_w, self._inventory.within(WHOLE_SITE)
         held = unheard & (jobs.number > 0) & ~jobs.dead
         held &= (ceilings.number == jobs.number) & (ceilings.token == jobs.token)
-        cap_w, run = select(held, np.minimum(ceilings.cap_w, peak_w), peak_w), ceilings.run | ~held
-        return cap_w, run, select(run, shift_s, ceilings.shift_s)
-
-    def _pauses(self, pausing: Mask, responsive: Mask, now: LeaseTime) -> tuple[Floats, Mask]:
-        """`paused_by` and `overdue`."""
-        if not pausing.any():
-            return np.full(len(pausing), NEVER), pausing
-        heard = self._server_table.readings["heard"]
-        due = select(pausing, np.minimum(self._paused_by, heard + self._allocations.pause_s), NEVER)
-        return due, due + self._timing.renew_s < select(responsive, now, heard)
+        return select(held, np.minimum(ceilings.cap_w, peak_w), peak_w), ceilings.run | ~held
 
     def _unaccounted(self, known: Mask, has_job: Mask) -> Mask:
         """The ledger has no job there, which does not show that nothing runs."""

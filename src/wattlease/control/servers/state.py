@@ -9,10 +9,8 @@ from wattlease.control.servers.ceilings import Ceilings
 from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import READING, ServerReadings
-from wattlease.control.servers.shifts import Shifts
 from wattlease.control.servers.switches import SwitchStates
 from wattlease.model import leases
-from wattlease.model.tasks import Task
 from wattlease.model.timing import LeaseTime
 
 
@@ -41,8 +39,6 @@ class ServerTable:
         # Without `raise_from` a lease cannot raise, so these first orders only extend leases.
         self.cap_w = inventory.peak_w.copy()
         self.run = np.ones(count, bool)
-        self.pause_withheld = np.zeros(count, bool)
-        """It is silent and may have taken its pause, but its leases no longer order that."""
         self.table_number = 1
         self.sequence = np.ones(count, np.uint32)
         self.owed_since = np.full(count, now)
@@ -58,17 +54,19 @@ class ServerTable:
         self.changed = np.ones(count, bool)
         self.spared_at = np.full(count, LONG_AGO)
         """The time of its last report that said that it renews its own lease."""
-        self.shifts = Shifts(count, self._timing)
         longest_s = inventory.site.longest_grace_s
         self.inherited = inherited
         """The most that earlier leaders have granted, if the log says."""
         self.graces = Graces.inherited(count, longest_s, inherited, now) if longest_s else None
-        self.tasks: list[tuple[int, Task]] = []
-        """By server: those that go out with the next orders."""
 
     def hear(self, relay: int, packed: bytes, offset_s: float) -> None:
         """Merge a relay's readings. `offset_s` takes its clock to ours."""
         self.via[self.readings.merge(packed, offset_s)] = relay
+
+    @property
+    def throttled(self) -> Mask:
+        """The servers that have been ordered under their lowest caps."""
+        return self.cap_w < self._inventory.knee_w
 
     def spared(self) -> Mask:
         """The servers that renew their own leases, by their newest reports."""
@@ -101,10 +99,9 @@ class ServerTable:
     def frozen(self) -> "ServerTable":
         """A copy for a view. It is read-only, so that to give it an order raises."""
         table = alias(self)
-        del table.via, table.changed, table.raise_until, table.tasks  # Only sending needs these.
+        del table.via, table.changed, table.raise_until  # Only sending needs these.
         table.readings = freeze(thawed(self.readings))
-        table.switches, table.shifts = shared(self.switches), shared(self.shifts)
-        table.saves = shared(self.saves)
+        table.switches, table.saves = shared(self.switches), shared(self.saves)
         return freeze(thawed(table))
 
     def call_roll(self, now: LeaseTime) -> None:
@@ -119,18 +116,10 @@ class ServerTable:
         self.sequence[servers], self.changed[servers] = self.table_number, True
         self.owed_since[servers] = np.minimum(self.owed_since[servers], now)
 
-    def withhold_pauses(self, servers: Ints, now: LeaseTime) -> None:
-        """Leave these as they are, paused or not, when they come back. It raises nothing."""
-        if len(servers):
-            self.pause_withheld[servers] = True
-            self.repeat_orders(servers, now)
-
     def take_acknowledgements(self) -> None:
         owing = np.flatnonzero(self.owed_since < NEVER)
         answered = owing[self.acknowledged(owing)]
         self.owed_since[answered] = NEVER
-        back = answered[self.pause_withheld[answered]]
-        self.run[back], self.pause_withheld[back] = True, False
         rising = np.flatnonzero(self.rise_cap_w > 0)
         spent = self.readings["version"][rising] != self.raise_from[rising]
         over = rising[self.acknowledged(rising) & spent]

@@ -28,23 +28,13 @@ def _bearable_w(site: Site) -> float:
     return ramp_limit.step_beside_w(site, max(LEAST * ramp_limit.largest_step_w(site), server_w))
 
 
-def _room_for_swings_w(view: SiteSnapshot) -> float:
-    """Smoothed swings also leave room for the ripple of whatever jobs can be sliced.
-
-    Without it no large gang could have its stop measured, and slices would be slow to end.
-    """
-    site, units = view.inventory.site, view.units
-    pulses_w = float(view.busy_w[units.pausable & (units.duty > 0)].sum())
-    beside_w = ramp_limit.step_beside_w(site, ramp_limit.most_ripple_w(site, pulses_w))
-    return max(min(beside_w, _bearable_w(site)), least_allowed_w(site))
-
-
 def next_allowed_w(view: SiteSnapshot, was_w: float, steps_w: Floats, fixed_w: Floats) -> float:
     """The largest step that any one job may keep. It is infinite if no job needs smoothing.
 
     The arrays are by job: its whole step, and the part of that which no cap takes.
     """
-    site, period_s, room_w = view.inventory.site, view.job_period_s, _room_for_swings_w(view)
+    site, period_s = view.inventory.site, view.job_period_s
+    room_w = max(min(_bearable_w(site), ramp_limit.beside_swings_w(site)), least_allowed_w(site))
     low_w, high_w = least_allowed_w(site), room_w
     wide = steps_w > low_w
     rest = Swings.of(steps_w[~wide], period_s[~wide])

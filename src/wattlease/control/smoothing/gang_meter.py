@@ -61,7 +61,7 @@ class GangMeter:
         at, starts, envelope = self._servers, self._starts, snapshot.envelope
         controlled, cap_w = snapshot.controlled[at], envelope.standing.cap_w[at]
         at_work = (snapshot.phase[at] == Phase.RUNNING.value) & snapshot.current[at]
-        at_work &= snapshot.running[at] & snapshot.run[at]
+        at_work &= snapshot.running[at] & snapshot.run[at] & ~snapshot.throttled[at]
         disturbed = np.logical_or.reduceat(controlled & ~at_work, starts)
         obeys = controlled & ~snapshot.draws.capless[at]
         highest_w = np.maximum.reduceat(cap_w * obeys, starts)

@@ -95,7 +95,7 @@ class Smoother:
     def _choose(self, snapshot: SiteSnapshot) -> None:
         """Watch each unit that could swing by more than is allowed, whatever it has declared."""
         units, inventory, numbers = snapshot.units, snapshot.inventory, snapshot.allocations.number
-        least_w = min(self._allowed_w, ramp_limit.most_ripple_w(inventory.site))
+        least_w = min(self._allowed_w, ramp_limit.beside_swings_w(inventory.site))
         widest_w = max(kind.peak_w - kind.idle_w for kind in inventory.site.server_types)
         rows = np.flatnonzero(units.size * widest_w > least_w)
         rows = rows[numbers[units.heads[rows]] > 0]
@@ -107,7 +107,7 @@ class Smoother:
             swing = known.get(number) or self._first_swing(number, servers, snapshot)
             row = int(units.row[first := servers[0]])
             span_w = (inventory.peak_w[first] - inventory.min_cap_w[first]) * units.size[row]
-            is_large = inventory.site.smooth and span_w > ramp_limit.most_ripple_w(inventory.site)
+            is_large = inventory.site.smooth and span_w > ramp_limit.beside_swings_w(inventory.site)
             is_large &= units.size[row] > 1  # A lone server would be its own scout.
             self.watched.append(WatchedJob(number, row, servers, swing, bool(is_large)))
 
@@ -141,7 +141,7 @@ class Smoother:
         """The step that each of its servers may keep."""
         allowed_w = self._allowed_w
         if allowed_w == NEVER:  # A large job is scouted before anything is known to need smoothing.
-            allowed_w = ramp_limit.tolerated_ripple_w(snapshot.inventory.site)
+            allowed_w = ramp_limit.large_swing_w(snapshot.inventory.site)
         return allowed_w / float(snapshot.units.size[job.row])
 
     def _cap(self, snapshot: SiteSnapshot) -> None:

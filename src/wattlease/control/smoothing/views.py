@@ -3,8 +3,6 @@
 from collections import defaultdict
 from collections.abc import Mapping
 
-import numpy as np
-
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import excess
 from wattlease.control.bounds.allowances import swing_margin_w
@@ -32,7 +30,7 @@ def swing_views(
 
 
 def band_swing_w(smoother: Smoother, snapshot: SiteSnapshot) -> float:
-    """The most that the site cycles by in `BAND_HZ`, from trough to peak: by slices and by jobs.
+    """The most that the site cycles by in `BAND_HZ`, from trough to peak, by jobs' own swings.
 
     Servers report once a second, which cannot show that band, so it is worked out from its causes.
     """
@@ -45,8 +43,7 @@ def band_swing_w(smoother: Smoother, snapshot: SiteSnapshot) -> float:
         seen_w = (snapshot.cap_w[at] - swing.trough_w).clip(0, swing.step_w) * snapshot.run[at]
         swings_w[row] = max(swings_w[row], float(seen_w.mean()) * units.size[row] / 2)
     in_band = (period_s >= 1 / max(BAND_HZ)) & (period_s <= 1 / min(BAND_HZ))
-    slices_w = float(np.ptp(snapshot.pulses.ripple_w())) if snapshot.draws.sliced.any() else 0.0
-    return 2 * swing_margin_w(swings_w[in_band]) + slices_w
+    return 2 * swing_margin_w(swings_w[in_band])
 
 
 def leaderless_fall(snapshot: SiteSnapshot) -> LeaderlessFall:

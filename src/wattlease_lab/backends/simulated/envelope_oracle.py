@@ -56,7 +56,6 @@ class EnvelopeOracle:
         self._plant, self._names = plant, [server.name for server in site.servers]
         self._error = physics.meter_bias + SIGMAS * physics.meter_noise + 1e-3
         self._bias = physics.meter_bias + 1e-3
-        self._slice_factor = 1 + physics.slice_overshoot
         self._shortfalls = Shortfalls(scenario)
         self._wrong_draw = any(each.true_busy_w for each in scenario.workloads)
         self._wrong_swings = [n for n, each in enumerate(scenario.workloads) if each.true_swing]
@@ -83,7 +82,7 @@ class EnvelopeOracle:
         self._draws_w[row] = self._plant.draws()
         self._unreported[row] = (self._copied > 0) & (self._copied < NEWS_STEPS)
         if self._misdeclared:
-            self._wanted_w[self._steps % NEWS_STEPS] = self._plant.span_w()[1]
+            self._wanted_w[self._steps % NEWS_STEPS] = self._plant.wanted_w()
         if self._wrong_draw:
             self._watch(self._wanted_w[self._steps % NEWS_STEPS])
         self._steps += 1
@@ -139,8 +138,6 @@ class EnvelopeOracle:
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = terms.level_w + swing_w + excused_w + late_w
         high_w += terms.risk.beyond_w.values * self._failing()
-        in_slice_w = draws.high_w * self._slice_factor + excused_w + late_w
-        high_w = np.where(draws.sliced, np.maximum(high_w, in_slice_w), high_w)
         totals_w = inventory.by_scope(excused_w + terms.level_w * self._bias)
         for scope in (*range(inventory.halls), WHOLE_SITE):
             totals_w[scope] += bounds[scope].high_w - envelope.overhead_w * (scope == WHOLE_SITE)
@@ -162,8 +159,8 @@ class EnvelopeOracle:
         return self._plant.stuck() | (self._plant.ignored_caps() > 0)
 
     def _just_ended_w(self, snapshot: SiteSnapshot) -> Floats:
-        """A job may end at the top of a swing or a slice, which nothing covers once it is gone."""
-        there = ~snapshot.draws.empty
+        """A job may end at the top of a swing, which nothing covers once it is gone."""
+        there = ~snapshot.draws.still
         self._there_step[there] = self._steps
         return snapshot.inventory.peak_w * (~there & (self._there_step > self._steps - NEWS_STEPS))
 
@@ -180,21 +177,20 @@ class EnvelopeOracle:
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
-        read, risk = ReadTerms(snapshot, ()), confirmed(snapshot, snapshot.now).terms.risk
-        low_w, high_w, slicing = read.low_w(), read.level_w, draws.sliced & ~snapshot.running
-        noise_w = self._error * np.where(slicing, draws.high_w, high_w)
+        read, risk = ReadTerms(snapshot), confirmed(snapshot, snapshot.now).terms.risk
+        low_w, high_w = read.low_w(), read.level_w
+        noise_w = self._error * high_w
         # A new leader has the last one's word for a switch, until it has had time to read it.
         unread = envelope.server_table.switches.off_at < envelope.server_table.since
         unknown_w = unknown_w + snapshot.inventory.idle_w * (envelope.dark & unread)
-        # One reading of a sliced server says little of its mean: only the sum of many does.
-        high_w = np.where(slicing, draws.high_w * self._slice_factor, high_w) + noise_w + unknown_w
+        high_w = high_w + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2
         high_w += risk.extra_w * self._failing()
         totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
         sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
         worse_w = self._shortfalls.excused_w(snapshot)
         return (
-            _Interval((low_w - noise_w - worse_w) * ~slicing, high_w),
+            _Interval(low_w - noise_w - worse_w, high_w),
             _Interval(
                 totals.low_w - sum_w - by_scope(worse_w),
                 totals.high_w + sum_w + by_scope(unknown_w),

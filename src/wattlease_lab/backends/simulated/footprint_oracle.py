@@ -52,7 +52,7 @@ class FootprintOracle:
         That lowers nothing if the job has ended, or has yet to come up to its draw.
         """
         plant = self._plant
-        draw_w, wanted_w = plant.capped_draws()[server], plant.span_w()[1][server]
+        draw_w, wanted_w = plant.capped_draws()[server], plant.wanted_w()[server]
         at_work = plant.physics.running[server] and draw_w > BITES * wanted_w
         bites = not self._site.smooth and cap_w < BITES * draw_w
         if at_work and (paused or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:

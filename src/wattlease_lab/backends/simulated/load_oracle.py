@@ -92,7 +92,7 @@ class LoadOracle:
 
     def _follow_plant(self, now_s: float, idle_w: Floats) -> None:
         before_s = self._seen_s
-        self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.span_w()[1] - idle_w
+        self._seen_s, load, top_w = now_s, self._plant.load(), self._plant.wanted_w() - idle_w
         for server in np.flatnonzero(load.jobs).tolist():
             job, mean_w, high_w = int(load.jobs[server]), load.demand_w[server], top_w[server]
             first_s, earlier_s = now_s, tuple[tuple[float, float], ...]()

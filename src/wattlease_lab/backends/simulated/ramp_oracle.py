@@ -6,12 +6,12 @@ on a quiet site.
 """
 
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from wattlease_lab.backends.simulated.controllers import ControllerProcess
-from wattlease_lab.checks.findings import Finding, Gap
-from wattlease_lab.checks.ramp import POWER_BACK_S, excused_until_s
+from wattlease_lab.checks.findings import Finding
+from wattlease_lab.checks.ramp import POWER_BACK_S
 from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.record import DrillRecord, FaultLine
 
@@ -47,14 +47,13 @@ class RampOracle:
             if rise_w > claimed_w:
                 self._breaches.append(_Breach(sample, rise_w, claimed_w))
 
-    def check(self, record: DrillRecord, gaps: Sequence[Gap], boot_w: float) -> Iterator[Finding]:
-        """The first breach. Like the ramp check, it excuses first beats and crashes' boots."""
+    def check(self, record: DrillRecord, boot_w: float) -> Iterator[Finding]:
+        """The first breach. Like the ramp check, it excuses crashes' boots."""
         boots = [x for x in record.lines(FaultLine) if (x.kind, x.phase) == ("crash", "end")]
         for sample, rise_w, claimed_w in self._breaches:
             t_s = sample.t_s
-            pulses_w = {x.server: x.pulse_w for x in gaps if x.t_s <= t_s <= excused_until_s(x)}
             booted = sum(len(x.names) for x in boots if 0 <= t_s - x.t_s <= POWER_BACK_S)
-            if rise_w > claimed_w + sum(pulses_w.values()) + booted * boot_w:
+            if rise_w > claimed_w + booted * boot_w:
                 powers = f"power rose by {rise_w:.0f} W, and it had claims for {claimed_w:.0f} W"
                 yield Finding("ramp book", f"the book was wrong at {t_s:.2f} s: {powers}")
                 return

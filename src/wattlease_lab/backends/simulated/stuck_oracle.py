@@ -1,4 +1,4 @@
-"""A server that has no lease and cannot cap must pause or slice its job instead.
+"""A server that has no lease and cannot cap must throttle or pause its job instead.
 
 The audit of leases reads only power, and so has to leave such servers out.
 """
@@ -39,8 +39,9 @@ class StuckOracle:
         server = self._cluster.servers[index]
         if not server.up or not server.oracle.lapsed:
             return False
-        rank = server.agent.hardware.scan()
-        return bool(rank and rank.job in self._lone_jobs and not server.agent.hardware.paused)
+        hardware = server.agent.hardware
+        held_back = hardware.paused or hardware.share() < 1
+        return bool((rank := hardware.scan()) and rank.job in self._lone_jobs and not held_back)
 
 
 def _is_lone(job: Running, site: Site) -> bool:

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
 from wattlease_lab.backends.simulated import allowances, healing, windows
-from wattlease_lab.backends.simulated.claims import windows_of
 from wattlease_lab.backends.simulated.clients import ApiClients, Clients, view_of
 from wattlease_lab.backends.simulated.cluster import SimCluster
 from wattlease_lab.backends.simulated.commitments import Commitment
@@ -22,7 +21,6 @@ from wattlease_lab.backends.simulated.fleet.offers import overtaken
 from wattlease_lab.backends.simulated.fleet.plan import FleetMishap, FleetPlan, UpsetKind
 from wattlease_lab.backends.simulated.fleet.share_oracle import ShareOracle
 from wattlease_lab.backends.simulated.fleet.upsets import FleetUpsets, joining
-from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
 from wattlease_lab.backends.simulated.grid import Grid, VariedNegotiation
 from wattlease_lab.backends.simulated.judging import COUNTED_APART, check_beliefs
 from wattlease_lab.backends.simulated.overruns import outages_by_target
@@ -40,8 +38,8 @@ from wattlease_lab.backends.simulated.run import (
     stopped_by,
 )
 from wattlease_lab.backends.simulated.world import SiteWorld, Trace, ViolationError, World
-from wattlease_lab.checks import Judgement, judge, ramp, targets
-from wattlease_lab.checks.findings import CheckTerms, Finding, Miss, offer_id
+from wattlease_lab.checks import Judgement, judge, targets
+from wattlease_lab.checks.findings import Finding, Miss, offer_id
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.driver import script
 from wattlease_lab.driver.clients import ClientContext
@@ -194,7 +192,7 @@ class FleetRun:
         terms = replace(terms, reads_per_s=0.0, events=events)
         judgement = judge(DrillRecord(meter, history), terms)
         findings = [each for each in judgement.findings if not self._is_misjudged(each)]
-        judgement.findings = self._with_first_beats(findings, terms)
+        judgement.findings = findings
         judgement.findings += windows.check(meter, grid.commitments, self.sites[0].site.ratings)
         in_budget = self._plan.standard == "budget"
         judgement.findings += baselines.check(self.fleet, self.record, records, in_budget)
@@ -231,19 +229,6 @@ class FleetRun:
 
     def _all_had_left(self, why: str) -> bool:
         return len(self._upsets.leavers) == len(self.sites) and "no site has joined" in why
-
-    def _with_first_beats(self, findings: list[Finding], terms: CheckTerms) -> list[Finding]:
-        """A rise that only the pulses of a fresh gap in the slices explain is counted apart."""
-        holds = list(windows_of(self._grid.commitments))
-        for own in (x for x in self.record.lines(EventSent) if x.site is not None):
-            due_s = own.start_s + own.deadline_s
-            holds.append(AskedHold(own.t_s, due_s, due_s + own.hold_s))
-        gaps = (cluster.gap_watch.in_windows(holds) for cluster in self.sites)
-        sites = tuple(replace(x, gaps=own) for x, own in zip(terms.sites, gaps, strict=True))
-        steep = any(each.rule == "ramp" for each in findings)
-        if not steep or any(ramp.check(self.record, replace(terms, sites=sites))):
-            return findings
-        return [replace(x, rule="first beat") if x.rule == "ramp" else x for x in findings]
 
     def _excuse(self, finding: Finding) -> str:
         """A fleet with no quorum tells of an acceptance late, though its sites keep it on time."""

@@ -1,0 +1,253 @@
+"""Taking a server under its lowest cap, and checking by the meter that the throttle took.
+
+A throttle is tightened at once. It is loosened only when the leader says so, along a slope. The one
+exception is the return from a dip, whose pace the leader knows and keeps room for.
+"""
+
+from math import inf
+
+from wattlease.agent.throttle_timer import ThrottleTimer
+from wattlease.model import leases, lever
+from wattlease.model.ports import DeviceError, Rank, Throttle
+from wattlease.model.site import ServerType
+from wattlease.model.timing import LeaseTime, Ratings
+
+TAKEN = 0.5
+"""A throttle has taken if it gives this much of what it should. The leader learns of the rest."""
+GIVES_UP_AFTER, GIVES_UP_FOR_S = 4, 600.0
+"""After so many failed checks in a row, the server says for this long that it has no throttle."""
+REASSERT_S = 30.0
+STEP_S = lever.SLOPE_S / lever.SLOPE_STEPS
+LATE_SLOPE_S = 0.3
+"""A slope ends this long after its time, wherever it has got to. The ramp has no room later."""
+LONGEST_TICK_S = 1.0
+"""A return from a dip never makes up for more time than this in one step."""
+
+
+class Throttler:
+    __slots__ = (
+        "_asked",
+        "_before_w",
+        "_capped_at",
+        "_check_at",
+        "_device",
+        "_dip_factor",
+        "_failures",
+        "_given_up_until",
+        "_goal",
+        "_kind",
+        "_least",
+        "_over_level",
+        "_pace",
+        "_ratings",
+        "_repeat_at",
+        "_shared",
+        "_slope_ends_at",
+        "_stepped_at",
+        "_traits",
+        "level_w",
+        "timer",
+    )
+
+    def __init__(
+        self, kind: ServerType, ratings: Ratings, device: Throttle | None, now: LeaseTime
+    ) -> None:
+        self._device, self._kind, self._ratings, self._dip_factor = device, kind, ratings, 1.0
+        self.level_w = 0.0
+        """0 while there is no throttle, so that the server's level is its cap."""
+        self._asked = self._goal = self._least = 1.0
+        """The share of the last command; the one that it is on its way to; its job's least."""
+        self._pace = 0.0
+        """Of that way: the share that it gains in a second."""
+        self._stepped_at = self._capped_at = now
+        self._slope_ends_at = self._given_up_until = -inf
+        self._check_at = self._repeat_at = inf
+        self._before_w = 0.0
+        """The most that the server can draw with no throttle, until its cap has bitten."""
+        self._failures = self._traits = 0
+        self._over_level = self._shared = False
+        self.timer = ThrottleTimer()
+
+    @property
+    def floor_w(self) -> float:
+        """The lowest level that it may be given now."""
+        ready = not self._traits & leases.NO_THROTTLE
+        return lever.floor_w(self._kind, self._least if ready else 1.0)
+
+    @property
+    def flags(self) -> int:
+        if not self.level_w:
+            return self._traits
+        over = leases.OVER_THROTTLE if self._failures else 0
+        return self._traits + over + (leases.DIPPING if self._is_dipping else 0)
+
+    @property
+    def wake_at(self) -> LeaseTime:
+        step_at = self._stepped_at + STEP_S if self._slope_ends_at > -inf else inf
+        return min(step_at, self._repeat_at, self.timer.read_at)
+
+    def rate(self, kind: ServerType, ratings: Ratings, dip_factor: float) -> None:
+        """The share stays as it is, so a level follows a change of the lowest cap."""
+        share = self._share_of(self.level_w)
+        moved = (kind.idle_w, kind.min_cap_w) != (self._kind.idle_w, self._kind.min_cap_w)
+        self._kind, self._ratings, self._dip_factor = kind, ratings, dip_factor
+        if self.level_w and moved:
+            self.level_w = lever.floor_w(kind, share)
+
+    def follow(self, rank: Rank | None, now: LeaseTime) -> bool:
+        """Take up the job that is here, and any throttle that another process has set.
+
+        Returns whether that has changed the level.
+        """
+        device, was_w = self._device, self.level_w
+        if device is None:
+            self._traits = leases.NO_THROTTLE
+            return False
+        ready = device.is_ready() and now >= self._given_up_until
+        self._traits = leases.NO_THROTTLE * (not ready) + leases.PULSES * device.pulses()
+        self._least, self._shared = (rank.least_share, rank.shared) if rank else (1.0, False)
+        try:
+            found = device.share()
+        except DeviceError:
+            found = self._asked
+        if min(found, self._asked) < 1 and self._least >= 1:
+            self._head_for(0.0, 1.0, now)
+        elif found < self._asked - 1e-3:
+            level_w = lever.floor_w(self._kind, max(found, self._least))
+            self._before_w, self._capped_at = self._kind.peak_w, now + self._ratings.cap_check_s
+            self._head_for(level_w, found, now)
+        return self.level_w != was_w
+
+    def lower(self, level_w: float, loosest_cap_w: float, now: LeaseTime) -> None:
+        """`loosest_cap_w` is the highest cap that may still be in force."""
+        kind, share = self._kind, self._share_of(level_w)
+        if level_w <= self.floor_w + 1:
+            to_come = (kind.min_cap_w - kind.idle_w) / max(loosest_cap_w - kind.idle_w, 1.0)
+            share = max(share * min(max(to_come, self._dip_factor), 1.0), lever.LEAST_SHARE)
+        self._before_w = loosest_cap_w
+        self._capped_at = now + self._ratings.cap_check_s
+        self.timer.give_up()
+        self._head_for(level_w, min(share, self._asked), now)
+
+    def time_fall(self, from_w: float, now: LeaseTime) -> None:
+        """It has just been lowered from this steady draw, with no throttle before."""
+        if from_w and not self._shared:
+            self.timer.begin(self._kind, self._ratings, from_w, self._asked, self._goal, now)
+            self._before_w = min(self._before_w, max(from_w, self._kind.min_cap_w))
+
+    def loosen(self, level_w: float, now: LeaseTime) -> None:
+        """Begin the slope to a higher level. From the lowest cap on, that leaves no throttle."""
+        kept = self._goal / self._share_of(self.level_w)  # What the meter has made it take more.
+        self.level_w = level_w if level_w < self._kind.min_cap_w - 0.5 else 0.0
+        self._goal = self._share_of(self.level_w) * (kept if self.level_w else 1.0)
+        self._pace = (self._goal - self._asked) / lever.SLOPE_S
+        self._stepped_at, self._slope_ends_at = now - STEP_S, now + lever.SLOPE_S + LATE_SLOPE_S
+        self._check_at, self._repeat_at, self._failures = inf, inf, 0
+        self.timer.give_up()
+        self._step(now)
+
+    def tick(self, draw_w: float, now: LeaseTime) -> bool:
+        """`draw_w` is a fresh reading, or 0. Returns whether a slope was given up part way."""
+        if now > self._slope_ends_at > -inf:
+            level_w = lever.floor_w(self._kind, max(self._asked, self._least))
+            self._head_for(level_w, self._asked, now)
+            return True
+        if now >= self.timer.read_at:
+            self.timer.read(draw_w, now)
+        if now >= self._check_at:
+            self._check(draw_w, now)
+        if self._asked < self._goal:
+            self._step(now)
+        if now >= self._repeat_at:
+            self._repeat_at = now + REASSERT_S if self.level_w else inf
+            self._command(self._asked)
+        return False
+
+    def shows_the_cap(self, draw_w: float) -> bool:
+        """Whether a reading this low shows that the cap works. A throttle hides one that fails."""
+        if self._asked < self._goal:
+            return False
+        return not self.level_w or draw_w <= self.level_w * (1 + self._ratings.meter_tolerance)
+
+    @property
+    def is_loose(self) -> bool:
+        return self._asked >= 1
+
+    @property
+    def _is_dipping(self) -> bool:
+        return self._asked < self._goal and self._slope_ends_at == -inf
+
+    def _share_of(self, level_w: float) -> float:
+        kind = self._kind
+        return (level_w - kind.idle_w) / (kind.min_cap_w - kind.idle_w) if level_w else 1.0
+
+    def _head_for(self, level_w: float, share: float, now: LeaseTime) -> None:
+        """Set this share now, and return to the level's own if that is higher."""
+        self.level_w, self._goal = level_w, self._share_of(level_w)
+        if share < self._least <= self._goal:
+            self._pace = (self._goal - share) / lever.DIP_RETURN_S
+        elif share < self._goal - 1e-3:  # It was on a slope, which ends here.
+            self.level_w = lever.floor_w(self._kind, share)
+            self._goal = share
+        else:
+            self._goal = share
+        self._stepped_at, self._slope_ends_at = now + lever.DIP_HOLD_S, -inf
+        self._failures, self._over_level = 0, False
+        self._command(share)
+        self._await_check(now)
+
+    def _step(self, now: LeaseTime) -> None:
+        """A late tick takes no larger step, since the ramp has room only for even ones."""
+        if self._slope_ends_at == -inf:
+            if now <= self._stepped_at:
+                return
+            elapsed_s, self._stepped_at = min(now - self._stepped_at, LONGEST_TICK_S), now
+        elif now >= self._stepped_at + STEP_S - 1e-6:
+            elapsed_s = STEP_S
+            self._stepped_at = max(self._stepped_at + STEP_S, now - STEP_S / 2)
+        else:
+            return
+        share = self._asked + self._pace * elapsed_s
+        self._command(self._goal if share > self._goal - 1e-6 else share)
+        if self._asked == self._goal:
+            # No meter can tell an ignored loosening from a job that wants no more.
+            self._command(self._goal)
+            self._slope_ends_at = -inf
+            self._await_check(now)
+            self.timer.await_end(self._ratings, now)
+
+    def _await_check(self, now: LeaseTime) -> None:
+        """A small step fails unseen, so each is given once more regardless."""
+        self._repeat_at = now + self._ratings.throttle_check_s
+        self._check_at = self._repeat_at if self.level_w else inf
+
+    def _check(self, draw_w: float, now: LeaseTime) -> None:
+        kind, ratings = self._kind, self._ratings
+        tolerance, capped = 1 + ratings.meter_tolerance, now >= self._capped_at
+        self._check_at = max(self._capped_at, now + ratings.cap_check_s * capped)
+        if self._shared or not draw_w:
+            return
+        span_w = (kind.min_cap_w if capped else self._before_w) - kind.idle_w
+        if draw_w > (kind.idle_w + (1 - TAKEN * (1 - self._goal)) * span_w) * tolerance:
+            self._failures += 1
+            if self._failures >= GIVES_UP_AFTER:
+                self._given_up_until = now + GIVES_UP_FOR_S
+            else:
+                self._await_check(now)
+            self._command(self._asked)
+            return
+        self._failures = 0
+        was_over = self._over_level
+        self._over_level = capped and not self._is_dipping and draw_w > self.level_w * tolerance
+        if was_over and self._over_level and self._goal > self._least:
+            wanted = (self.level_w - kind.idle_w) / (draw_w - kind.idle_w)
+            self._goal, self._over_level = max(self._goal * wanted, self._least), False
+            self._command(self._goal)
+
+    def _command(self, share: float) -> None:
+        self._asked = share
+        try:
+            if self._device is not None:
+                self._device.set_share(share)
+        except DeviceError:
+            self._failures = max(self._failures, 1)

@@ -1,0 +1,88 @@
+"""Trying each server type's throttle on a few of its busy servers, for some seconds."""
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Mask, enough, fitting
+from wattlease.control.decisions import Decisions
+from wattlease.control.metering.throttle_speeds import LEAST_SAMPLES, ThrottleSpeeds
+from wattlease.control.metering.tries import Tries
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.traits import LARGE_UNIT
+from wattlease.model import leases
+from wattlease.model.leases import Phase
+from wattlease.model.lever import TIMED_SHARE, is_worth_timing
+
+LONGEST_S = 9.0
+"""An agent has a result by then, unless it has given up."""
+AGAIN_S = 1800.0
+"""A whole type can lose its throttle at once, as by a driver's update, so it is used this often."""
+MOST_SERVERS = 8
+
+
+class ThrottleProber:
+    def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
+        self._inventory = inventory = allocations.inventory
+        self.speeds = ThrottleSpeeds(allocations, decisions)
+        self.throttled: Mask = np.zeros(inventory.count, bool)
+        """The servers to hold at their floors now, whatever the plan says."""
+        self._until = LONG_AGO
+        self._tries = Tries(len(inventory.site.server_types))
+        self._due = False
+
+    @property
+    def busy(self) -> bool:
+        return self._due or bool(self.throttled.any()) or self.speeds.logging
+
+    def tick(
+        self, view: SiteSnapshot, free: bool, waits: bool, starting: bool, spare_w: float
+    ) -> None:
+        """As `CapProber.tick`. It `waits` while caps are being timed."""
+        types, self._due = self._inventory.type, False
+        told = (view.envelope.server_table.readings["throttle_s"] >= 0) | ~view.controlled
+        count = len(self.speeds.timed_at)
+        over = np.bincount(types[self.throttled], minlength=count) > 0
+        if free and view.now < self._until:
+            over &= np.bincount(types[self.throttled & ~told], minlength=count) == 0
+        self.speeds.watch(view, over)
+        if over.any():
+            self.throttled = self.throttled & ~over[types]
+        if free and not self.throttled.any():
+            self._choose(view, waits, starting, spare_w)
+
+    def _choose(self, view: SiteSnapshot, waits: bool, starting: bool, spare_w: float) -> None:
+        now, since, units = view.now, view.envelope.server_table.since, view.units
+        doubted = self.speeds.in_doubt()
+        # The times go by the calendar, so that a new leader keeps to them.
+        last_due = now - view.calendar_s % AGAIN_S
+        stale = np.maximum(self.speeds.timed_at + AGAIN_S / 2, since) < last_due
+        if not (wanted := (doubted | stale) & self._tries.allowed(now)).any():
+            return
+        types, draw_w = self._inventory.type[units.heads], view.estimate_w
+        telling = view.controlled & view.staying
+        telling &= (view.flags & leases.NO_THROTTLE == 0) & (view.allocations.tenants_revision < 0)
+        telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
+        ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
+        ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
+        ready &= view.envelope.server_table.readings["throttle_s"] < 0
+        # A gang runs at its slowest server's pace, so all of it may dip.
+        falls_w = units.sum(np.maximum(draw_w - view.draws.floor_w, 0))
+        soon = wanted[types] & (units.tally(~telling) == 0) & (falls_w <= spare_w)
+        soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
+        # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
+        soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
+        able = soon & (units.tally(~ready) == 0)
+        self._due = bool((soon & doubted[types] & (starting | able)).any())
+        if waits:
+            return
+        order, taken_w = np.argsort(units.value, kind="stable"), 0.0
+        self.throttled = np.zeros(self._inventory.count, bool)
+        for kind in np.unique(types[able]).tolist():
+            rows = order[(able & (types == kind))[order]]
+            rows = rows[: enough(units.size[rows], LEAST_SAMPLES)]
+            if len(rows := rows[: fitting(falls_w[rows], spare_w - taken_w)]):
+                its = np.isin(units.row, rows) & (self._inventory.type == kind)
+                self.throttled[np.flatnonzero(its)[:MOST_SERVERS]] = True
+                taken_w += float(falls_w[rows].sum())
+                self._tries.note(kind, now)
+        self._until = now + LONGEST_S

@@ -1,0 +1,90 @@
+"""What each server type's throttle has been seen to give. Only that counts for a promise.
+
+Agents time every deep throttle by their own meters, whether a probe or an event ordered it.
+"""
+
+from math import ceil
+
+import numpy as np
+
+from wattlease.control.arrays import LONG_AGO, Floats, Mask
+from wattlease.control.decisions import Decisions
+from wattlease.control.frozen import alias
+from wattlease.control.servers.allocations import Allocations
+from wattlease.control.servers.inventory import Inventory
+from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.entries import ThrottlesTimed
+from wattlease.ledger.stops import ThrottleSpeed
+
+LEAST_SAMPLES = 6
+OUTLIERS = 0.03
+"""This share of the samples is left out, and at least one of three or more. Commands that were
+ignored and caps that are stuck have covers of their own."""
+NOISE, LAG_NOISE_S = 0.015, 0.04
+"""A finding that differs by less than these from another, or from the rating, is the same."""
+MOST_LEFT = 0.4
+"""A throttle that leaves more is not used, since agents would report it as failed."""
+
+_RESULT = "throttle_s", "throttle_left"
+
+
+class ThrottleSpeeds:
+    def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
+        self._inventory, self._ledger = allocations.inventory, allocations.ledger
+        self._decisions = decisions
+        self._names = [kind.name for kind in self._inventory.site.server_types]
+        self._found = dict(self._ledger.state.throttles)
+        self.timed_at = np.full(len(self._names), LONG_AGO)
+        """By type: when this leader last had enough samples."""
+        self._rated = self._inventory
+        self._rated_on: tuple[Inventory | None, dict[str, ThrottleSpeed]] = None, {}
+
+    @property
+    def logging(self) -> bool:
+        """Whether offers await a finding that is on its way to the log, or to the view."""
+        return self._found != self._rated_on[1]
+
+    def in_doubt(self) -> Mask:
+        """By type: it has no finding, or one that is worse than rated and may be a mishap."""
+        found = (self._found.get(name) for name in self._names)
+        return np.array([x is None or (x.samples < LEAST_SAMPLES and x.is_poor) for x in found])
+
+    def watch(self, view: SiteSnapshot, probed: Mask) -> None:
+        """`probed` has the types whose probes are over, so that no more samples will come."""
+        readings = view.envelope.server_table.readings
+        told = (readings["throttle_s"] >= 0) & view.responsive
+        if len(at := np.flatnonzero(told)):
+            kinds = self._inventory.type[at]
+            for kind in np.unique(kinds).tolist():
+                if len(its := at[kinds == kind]) >= LEAST_SAMPLES or probed[kind]:
+                    self.timed_at[kind] = view.now
+                    self._conclude(kind, *(readings[x][its] for x in _RESULT))
+        if self._found != self._ledger.state.throttles:
+            self._decisions.decide(self, ThrottlesTimed(dict(self._found)))
+
+    def rated(self, inventory: Inventory) -> Inventory:
+        """A copy with the logged findings. Each new one makes another copy."""
+        logged = self._ledger.state.throttles
+        if self._rated_on != (inventory, logged):
+            self._rated = rated = alias(inventory)
+            found = [logged.get(name) for name in self._names]
+            rated_s = inventory.site.ratings.pause_settle_s
+            lags_s = [max(x.settle_s - rated_s, 0.0) if x and x.left < 1 else 0.0 for x in found]
+            left = [x.left if x else 1.0 for x in found]
+            rated.throttle_lag_s = np.array(lags_s, np.float32)[inventory.type]
+            rated.throttle_left = np.array(left, np.float32)[inventory.type]
+            rated.untried = np.array([x is None for x in found])[inventory.type]
+            rated.lags_s = [*filter(None, lags_s)]
+            self._rated_on = inventory, dict(logged)
+        return self._rated
+
+    def _conclude(self, kind: int, settle_s: Floats, left: Floats) -> None:
+        count = len(left)
+        kept = count - ceil(OUTLIERS * count) * (count >= 3)
+        mean = float(np.sort(left)[:kept].mean())
+        mean = 1.0 if mean > MOST_LEFT else round(mean, 3) * (mean > NOISE)
+        usual_s = round(float(np.sort(settle_s)[int(0.75 * (kept - 1))]), 2)
+        was = self._found.get(self._names[kind])
+        same = was and abs(mean - was.left) <= NOISE and abs(usual_s - was.settle_s) <= LAG_NOISE_S
+        if was is None or not same or was.samples < LEAST_SAMPLES <= count:
+            self._found[self._names[kind]] = ThrottleSpeed(usual_s, mean, min(count, LEAST_SAMPLES))
