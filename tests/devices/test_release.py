@@ -13,7 +13,14 @@ from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, GPU
 from tests.devices.test_commands import WATTLEASE, site_file  # noqa: F401
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import advances, pause, scan
+from tests.runner.harness import (
+    advances,
+    is_throttled,
+    pause,
+    scan,
+    throttle,
+    throttle_of,
+)
 from wattlease.config import sitefile
 from wattlease.control.servers.release_spread import release_spread_s
 from wattlease.daemons.assignments import AssignmentFile
@@ -110,12 +117,14 @@ def test_our_own_cap_is_never_taken_for_the_one_from_before(control, tmp_path, e
 
 
 @pytest.mark.parametrize("mode", ["slice", "freeze", "step"])
-def test_every_kind_of_pause_is_ended_and_the_job_kept(yard, mode):  # noqa: F811
+def test_every_kind_of_pause_and_the_throttle_are_ended_and_the_job_kept(yard, mode):  # noqa: F811
     [runner] = yard.launch_gang(yard.stepper(pause=mode))
     assert advances(runner)
     pause(runner)
+    throttle(runner)
     free_job(yard.runner(), print)
-    assert not scan(runner).paused and advances(runner)
+    assert not scan(runner).paused and advances(runner) and throttle_of(runner).share() == 1
+    eventually(lambda: not is_throttled(runner))
 
 
 @pytest.mark.parametrize(("servers", "ramp_mw_per_s"), [(12_000, 1.0), (200, 0.05), (8, 0.02)])

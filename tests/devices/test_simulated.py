@@ -4,17 +4,29 @@ from statistics import fmean
 
 import pytest
 
-from wattlease.devices.simulated import shown_share
-from wattlease.model.slices import Pattern
-from wattlease.model.timing import Ratings
+from tests.daemons.rig import small_site
+from tests.runner.conftest import yard  # noqa: F401
+from tests.runner.harness import pause, shell, throttle
+from wattlease.devices.simulated import SimulatedControl
+from wattlease.runner.runner import ProcessRunner
 
-PATTERN = Pattern(period_s=2.2, run_s=0.6, phase_s=0.0)
 
+def test_it_shows_a_real_jobs_cap_throttle_and_freeze(yard):  # noqa: F811
+    site = small_site().part_for("n0")
+    kind, control = site.server_types[0], SimulatedControl(site, yard.folder)
+    yard.runners.append(runner := ProcessRunner(yard.folder / "jobs", "n0"))
+    runner.launch(yard.start(shell("exec sleep 900", pause="freeze")))
+    control.set_cap(kind.min_cap_w)
 
-@pytest.mark.parametrize("lag_s", [0.1, 0.5, 1.0])
-def test_it_shows_a_slice_as_late_and_as_slowly_as_is_rated(lag_s):
-    ratings = Ratings(meter_lag_s=lag_s)
-    shown = [shown_share(PATTERN, ratings, lag_s + at_s) for at_s in (0, 0.1, 0.2, 0.6, 0.7, 0.8)]
-    assert shown == [0, 0.5, 1, 1, 0.5, 0]
-    period = (shown_share(PATTERN, ratings, tick / 1000) for tick in range(2200))
-    assert fmean(period) == pytest.approx(PATTERN.duty, abs=0.001)
+    def share():
+        draw_w = fmean(control.draw_w() for _ in range(100))
+        return pytest.approx((draw_w - kind.idle_w) / (kind.min_cap_w - kind.idle_w), abs=0.01)
+
+    assert share() == 1
+    throttle(runner, 0.4)
+    assert share() == 0.4
+    pause(runner)
+    assert share() == 0
+    runner.resume()
+    throttle(runner, 1)
+    assert share() == 1

@@ -22,8 +22,10 @@ from wattlease.model.ports import LocalCheckpoint, Rank, SaveError
 from wattlease.model.tasks import Start
 from wattlease.runner import procfs
 from wattlease.runner.folders import CHECK_FAILED
+from wattlease.runner.instance import RankInMemory
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_account
+from wattlease.runner.throttle import ServerThrottle
 from wattlease.shards import pack
 
 Found = TypeVar("Found")
@@ -71,8 +73,9 @@ class Yard:
         self.results.chmod(0o777)
         self.env = {"PYTHONPATH": f"{folder / 'lib'}:{sysconfig.get_path('purelib')}"}
 
-    def runner(self, name: str = "a", cgroups: bool = True) -> ProcessRunner:
-        self.runners.append(ProcessRunner(self.folder / name, name, JobSettings(cgroups=cgroups)))
+    def runner(self, name: str = "a", cgroups: bool = True, **settings) -> ProcessRunner:
+        jobs = JobSettings(cgroups=cgroups, **settings)
+        self.runners.append(ProcessRunner(self.folder / name, name, jobs))
         return self.runners[-1]
 
     def work(self, name: str = "a") -> Path:
@@ -173,6 +176,20 @@ def kill_deputies(yard: Yard) -> None:
 def pause(runner: ProcessRunner) -> None:
     runner.pause()
     eventually(lambda: not scan(runner).pausing)
+
+
+def throttle_of(runner: ProcessRunner) -> ServerThrottle:
+    """As a daemon of this runner's server would have it."""
+    return ServerThrottle(RankInMemory(runner._memory, runner._server, runner._calendar))
+
+
+def is_throttled(runner: ProcessRunner) -> bool:
+    return any(runner._memory.path.glob("*/private/gripped"))
+
+
+def throttle(runner: ProcessRunner, share: float = 0.25) -> None:
+    throttle_of(runner).set_share(share)
+    eventually(lambda: scan(runner) and is_throttled(runner) == (share < 1))
 
 
 def steps(runner: ProcessRunner) -> int:

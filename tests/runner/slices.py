@@ -1,6 +1,5 @@
-"""Looking at sliced jobs from outside."""
+"""Looking at throttled jobs from outside."""
 
-import math
 import os
 import random
 import signal
@@ -13,18 +12,16 @@ from msgspec.structs import replace
 
 from tests.daemons.rig import small_site
 from tests.daemons.test_installed import WATTLEASE, light
-from tests.runner.harness import eventually, scan
+from tests.runner.harness import eventually, is_throttled, scan, throttle
 from wattlease.config import sitefile
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.timing import Ratings
 from wattlease.runner import procfs
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
 from wattlease.runner.slicing import FOLDER_VARIABLE
 
-DEEPEST = {"pause": "slice", "least_run": 0.01}
-"""The longest stall then sets the slice: 0.21 s in 2.2."""
+SHARE = 0.25
 HOLD_S = float(os.environ.get("WATTLEASE_TEST_HOLD_S", "0"))
 """For a longer hold than CI has time for."""
 
@@ -50,7 +47,7 @@ def cpu_s(processes) -> float:
 
 
 class Servers:
-    """Real agents on servers that cannot cap and have no leader, so that each slices its job."""
+    """Real daemons on servers that cannot cap and have no leader, so each throttles its job."""
 
     def __init__(self, yard, folder: Path, names: str, cgroups: bool) -> None:
         self._yard, self._folder, self._names = yard, folder, names
@@ -62,54 +59,54 @@ class Servers:
         (folder / "site.toml").write_text(sitefile.dumps(site), "utf-8")
         subprocess.run([*WATTLEASE, "init", "site.toml"], cwd=folder, check=True)
         settings = JobSettings(**jobs)
-        self.runners = [ProcessRunner(yard.folder / n / "jobs", n, settings) for n in names]
+        states = {name: yard.folder / name for name in names}
+        self.runners = [
+            ProcessRunner(state / "jobs", name, settings, state / "watchdog.launched")
+            for name, state in states.items()
+        ]
         yard.runners += self.runners
 
     def launch(self, spec: JobSpec) -> None:
-        spec = replace(spec, **DEEPEST)
-        # Tests that run side by side would otherwise all want the cores in the same slice.
-        pattern = pattern_of(spec, random.uniform(0, PERIOD_S))
         for rank, runner in enumerate(self.runners):
-            runner.launch(replace(self._yard.start(spec, rank), pattern=pattern))
+            runner.launch(self._yard.start(replace(spec, pause="slice"), rank))
 
     @contextmanager
-    def agents(self):
+    def daemons(self):
         """They are killed at the end, wherever in a slice that is."""
         started = []
         for name in self._names:
             state = self._yard.folder / name
             places = ["--keys", f"secrets/nodes/{name}", "--state", state]
             places += ["--site", "site.toml", "--watchdog", state / "watchdog"]
-            started.append(subprocess.Popen([*light("agent"), *places], cwd=self._folder))
+            for role in ("agent", "guard"):
+                started.append(subprocess.Popen([*light(role), *places], cwd=self._folder))
         try:
             yield started
         finally:
-            for agent in started:
-                agent.kill()
-                agent.wait()
+            for daemon in started:
+                daemon.kill()
+                daemon.wait()
 
     def hold(self, workers: list[procfs.Process], least_s: float) -> None:
-        """Slice under agents that are in turn killed, absent and frozen, and then resume."""
-        third_s = math.ceil(max(least_s, HOLD_S) / 3 / PERIOD_S) * PERIOD_S
+        """Throttle under daemons that are in turn killed, absent and frozen, and then let go."""
+        third_s = max(least_s, HOLD_S) / 3
         free = _cores_used(workers, 2)
-        with self.agents():
-            gripped = "*/jobs/ranks/*/private/gripped"
-            eventually(lambda: len(list(self._yard.folder.glob(gripped))) == len(self.runners))
+        with self.daemons():
+            eventually(lambda: all(map(is_throttled, self.runners)))
             used = [_cores_used(workers, third_s)]
         used.append(_cores_used(workers, third_s))
-        with self.agents() as agents:
-            time.sleep(random.uniform(1, 1 + PERIOD_S))
-            for agent in agents:
-                agent.send_signal(signal.SIGSTOP)
+        with self.daemons() as daemons:
+            time.sleep(random.uniform(1, 2))
+            for daemon in daemons:
+                daemon.send_signal(signal.SIGSTOP)
             used.append(_cores_used(workers, third_s))
-        duty = scan(self.runners[0]).pattern.duty
         shares = [round(cores / free, 4) for cores in used]
-        print(f"held {3 * third_s:.0f} s; duty {duty:.4f}; free {free:.2f} cores; shares {shares}")
+        print(f"held {3 * third_s:.0f} s; free {free:.2f} cores; shares {shares}")
         # Other tests take cores too, so the job may get more of them in a slice than when free.
-        assert all(0.3 * duty * free < cores < 1.2 * duty * len(workers) for cores in used)
+        assert all(0.3 * SHARE * free < cores < 1.2 * SHARE * len(workers) for cores in used)
         for runner in self.runners:
             assert scan(runner).exit_code is None, runner.log(1)
-            runner.resume()
+            throttle(runner, 1)
 
 
 def _cores_used(workers: list[procfs.Process], seconds: float) -> float:

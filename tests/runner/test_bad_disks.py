@@ -10,20 +10,21 @@ from wattlease.runner.slicer import Slicer
 from wattlease.runner.slicing import Slicing
 
 
-def test_a_slicer_keeps_its_pattern_when_every_look_at_the_disk_fails(tmp_path, monkeypatch):
+def test_a_slicer_keeps_its_share_when_every_look_at_the_disk_fails(tmp_path, monkeypatch):
     def dead(*_, **__):
         raise OSError(errno.EIO, "Input/output error")
 
     slicer = Slicer.__new__(Slicer)
     slicer._slicing = Slicing(folder := RankFolder(tmp_path))
     slicer._slicing._ring = lambda *_, **__: True  # As on XFS that has shut down.
-    slicer._folder, slicer._record_file = folder, tmp_path / "record"
-    slicer._begun = slicer._ours = True
+    slicer._folder, slicer._record = folder, SimpleNamespace(external=None, pause="slice")
+    slicer._share, slicer._quotas, slicer._slices = 0.25, None, SimpleNamespace(gang=False)
     slicer._group = SimpleNamespace(alive=lambda: True)
     with monkeypatch.context() as patched:
         patched.setattr(os, "stat", dead)
-        found = slicer._over(), slicer._sliced()
-    assert found == (False, True)
+        slicer._read_orders()
+        found = slicer._over(), slicer._is_sliced(), slicer._share
+    assert found == (False, True, 0.25)
 
 
 def test_orders_that_a_power_cut_emptied_are_no_orders(yard):

@@ -9,7 +9,6 @@ import msgspec
 import pytest
 
 from tests.runner.harness import eventually
-from wattlease.model.slices import Pattern
 from wattlease.runner import procfs, slicer
 from wattlease.runner.folders import FORMAT, InstanceRecord, RankFolder
 from wattlease.runner.rank_memory import RankMemory
@@ -17,18 +16,19 @@ from wattlease.runner.slicing import Slices, Slicing
 
 
 class HungSlicer:
-    def __init__(self, path, monkeypatch, paused):
+    def __init__(self, path, monkeypatch, throttled):
         on_disk = RankFolder((disk := path / "disk") / "1-1")
         on_disk.prepare()
-        on_disk.mark(paused)
-        files = str(disk / "calendar"), True, str(disk / "record")
-        Slicing(on_disk).prepare(Slices(Pattern(0.2, 0.1, 0.0), False, "a", *files))
         memory = RankMemory(path / "launched")
         record = memory.take_in(InstanceRecord(FORMAT, procfs.boot_id(), 1, 1, 0, "slice"), on_disk)
         self.folder = RankFolder(on_disk.folder, memory.path / "1-1")
+        Slicing(self.folder).prepare(Slices("job", False, 0.25, "a", True, 0.005))
+        memory.write_share(0.25 if throttled else 1.0)
+        self.memory = memory
         self.folder.record.write_bytes(msgspec.json.encode(record))
         self.holds, self.back, self.bell = [], threading.Event(), os.pipe()
-        brake = SimpleNamespace(hold=lambda stopped, paused: self.holds.append(stopped) or True)
+        brake = SimpleNamespace(hold=lambda stopped, sliced: self.holds.append(stopped) or True)
+        brake.is_hindered = lambda needs_slices: False
         job = SimpleNamespace(alive=lambda: not self.back.is_set())
         monkeypatch.setattr(slicer, "BELL", self.bell[0])
         monkeypatch.setattr(slicer, "brake_for", lambda *_: brake)
@@ -62,13 +62,13 @@ class HungSlicer:
             os.close(each)
 
 
-@pytest.mark.parametrize("paused", [True, False])
-def test_slices_go_on_or_begin_while_the_folder_hangs(tmp_path, monkeypatch, paused):
-    hung = HungSlicer(tmp_path, monkeypatch, paused)
+@pytest.mark.parametrize("throttled", [True, False])
+def test_slices_go_on_or_begin_while_the_folder_hangs(tmp_path, monkeypatch, throttled):
+    hung = HungSlicer(tmp_path, monkeypatch, throttled)
     try:
-        if not paused:
+        if not throttled:
             assert eventually(lambda: hung.holds) and not any(hung.holds)
-            hung.folder.mark(paused=True)
+            hung.memory.write_share(0.25)
         assert hung.makes_edges()
     finally:
         hung.end()

@@ -6,10 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from msgspec.structs import replace
 
-from tests.runner.harness import eventually, pause, scan, shell
-from tests.runner.test_slices import QUICK
+from tests.runner.harness import eventually, scan, shell, throttle
 from wattlease.runner import procfs
 from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.stop_signals import send_one
@@ -76,26 +74,16 @@ def test_no_fault_of_the_list_leaves_a_process_stopped(twins, process, tmp_path,
             eventually(lambda: is_stopped(process))
 
 
-def test_real_slicers_and_a_resume_leave_it_alone_and_slice_the_rest(yard):
+def test_real_slicers_and_a_lifted_throttle_leave_it_alone_and_slice_the_rest(yard):
     script = "sleep 900 & echo $! $$; while :; do sleep 0.02; done"
     runner = yard.runner(cgroups=False)
-    runner.launch(replace(yard.start(shell(script, pause="slice")), pattern=QUICK))
+    runner.launch(yard.start(shell(script, pause="slice")))
     words = eventually(lambda: scan(runner) and runner.log(1)).split()
     theirs, ours = (procfs.look(int(word)) for word in words)
     os.kill(theirs.pid, signal.SIGSTOP)
-    pause(runner)
+    throttle(runner)
     for stopped in (True, False) * 3:
         eventually(lambda stopped=stopped: is_stopped(ours) == stopped)
-    runner.resume()
+    throttle(runner, 1)
     eventually(lambda: not is_stopped(ours))
     assert is_stopped(theirs)
-
-
-def test_while_an_older_slicer_could_have_stopped_it_every_process_is_continued(yard):
-    runner, spec = yard.runner(cgroups=False), shell("echo $$; exec sleep 900", pause="slice")
-    runner.launch(replace(yard.start(spec), pattern=QUICK, format=5))
-    process = procfs.look(int(eventually(lambda: scan(runner) and runner.log(1))))
-    os.kill(process.pid, signal.SIGSTOP)
-    pause(runner)
-    runner.resume()
-    eventually(lambda: not is_stopped(process))

@@ -1,217 +1,274 @@
+"""Quick slices, which throttle a gang, and a lone job that can have no CPU quota."""
+
 import os
 import shutil
 import signal
 import sys
 import threading
 import time
-from itertools import groupby, pairwise
-from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, job_python, pause, scan, stop
+from tests.runner.harness import (
+    eventually,
+    is_throttled,
+    job_python,
+    pause,
+    scan,
+    stop,
+    throttle,
+    throttle_of,
+)
 from tests.runner.slices import Servers, slicers
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import PERIOD_S, Pattern
 from wattlease.runner import procfs
 from wattlease.runner.brakes import SignalBrake
 from wattlease.runner.calendar import TrustedCalendar, kernel_doubts
 from wattlease.runner.folders import RankFolder
 from wattlease.runner.groups import SignalledGroup
-from wattlease.runner.runner import ProcessRunner
-from wattlease.runner.settings import JobSettings
-from wattlease.runner.slicing import SLICING, Slicing
-from wattlease.runner.timetable import Timetable
+from wattlease.runner.slicing import PERIOD_S, Slicing, slicer_name
 
-QUICK = Pattern(1.0, 0.4, 0.3)
 either_way = pytest.mark.parametrize("cgroups", [True, False], ids=["cgroups", "signals"])
+PERIODS = 15
+ON_TIME_S = 0.015
 
 
 class Ticker:
-    def __init__(self, yard, cgroups, servers=1, **start):
-        self.folder, self._file = yard.folder, yard.results / "stalls"
+    """One rank of a gang, unless it is told otherwise."""
+
+    def __init__(self, yard, cgroups, servers=2, pause="slice", name="a", **start):
+        self.folder, self._file = yard.folder / name, yard.results / f"stalls-{name}"
         # Behind a shell, which waits for a child that is stopped and continued.
         script = f"{job_python()} {yard.folder}/ticker.py {self._file}; exit 3"
-        spec = JobSpec("w", ("sh", "-c", script), servers, pause="slice")
-        self.runner = yard.runner(cgroups=cgroups)
-        self.runner.launch(replace(yard.start(spec), pattern=QUICK, **start))
+        spec = JobSpec("w", ("sh", "-c", script), servers, pause=pause)
+        self.runner = yard.runner(name, cgroups, trust_clock=True)
+        self.runner.launch(replace(yard.start(spec), **start))
         scan(self.runner)
         eventually(self._file.exists)
+        self.slicing = Slicing(
+            RankFolder(self.folder / "ranks/1-1", self.folder / "launched.ranks/1-1")
+        )
+        self.slices = self.slicing.read()
 
     def stalls(self, since=0.0):
         lines = self._file.read_text("ascii").splitlines()
         return [stall for line in lines if (stall := tuple(map(float, line.split())))[1] > since]
 
-    def keeps_its_pattern(self, since, periods=3):
-        """No slice and no gap is missed, from `since` on."""
-        eventually(lambda: len(self.stalls(since)) > periods)
-        stalls = self.stalls(since)
-        assert stalls[0][0] - since < QUICK.period_s
-        assert max(end - begin for begin, end in stalls) < QUICK.period_s
-        assert max(later[0] - first[1] for first, later in pairwise(stalls)) < QUICK.period_s
-        assert min(QUICK.position_s(end + 0.002) for _, end in stalls) < 0.05
-        return True
+    def gaps(self, share=0.25):
+        """How many of the next periods have a stall from the end of a slice to the next one."""
+        since = time.time()
+        time.sleep(PERIODS * PERIOD_S)
+        return sum(
+            abs(self.slices.position_s(begin) - share * PERIOD_S) < ON_TIME_S
+            and self.slices.position_s(end + 0.002) < ON_TIME_S
+            for begin, end in self.stalls(since)
+        )
+
+    def is_sliced(self, share=0.25):
+        """A busy machine may make it late for a few."""
+        return self.gaps(share) > 2 / 3 * PERIODS
 
     def runs_freely(self):
-        time.sleep(0.1)
-        since = time.time()
-        time.sleep(1.2 * QUICK.period_s)
+        time.sleep(PERIOD_S)
+        gaps = self.gaps()
         states = {process.state for process in procfs.everything() if self._owns(process)}
-        return states and "T" not in states and not self.stalls(since)
+        return states and "T" not in states and not self.is_frozen() and gaps < 2
+
+    def is_frozen(self):
+        """In its cgroup."""
+        return getattr(self.runner._known.group, "frozen", bool)()
+
+    def wait_for(self, position_s):
+        time.sleep((position_s - self.slices.position_s(time.time())) % PERIOD_S)
 
     def _owns(self, process):
-        folder = str(self.folder / "a/ranks/1-1")
-        return procfs.has_variable(process.pid, "WATTLEASE_FOLDER", folder)
+        return procfs.has_variable(process.pid, "WATTLEASE_FOLDER", str(self.folder / "ranks/1-1"))
 
 
-def wait_for(position_s):
-    time.sleep((position_s - QUICK.position_s(time.time())) % QUICK.period_s)
+def signal_in(job, position_s, processes, number):
+    job.wait_for(position_s)
+    procfs.send(processes, number)
 
 
-def test_a_job_that_is_too_large_to_slice_takes_no_pause_from_either_daemon(yard):
-    job = Ticker(yard, cgroups=False, sliceable=False)
-    guard = yard.runner(cgroups=False)
-    guard.pause()
-    assert not (scan(guard).pausable or scan(job.runner).paused or slicers(yard.folder))
+@pytest.mark.parametrize("terms", [{"sliceable": False}, {"pause": "never"}])
+def test_a_gang_that_is_too_large_to_pulse_or_may_not_be_slowed_is_left_alone(yard, terms):
+    job = Ticker(yard, cgroups=False, **terms)
+    guards = throttle_of(yard.runner(cgroups=False, trust_clock=True))
+    guards.set_share(0.25)
+    assert not (guards.is_ready() or scan(job.runner).pausable or slicers(yard.folder))
 
 
 @either_way
-def test_a_pause_runs_the_pattern_with_no_daemon_until_another_resumes_it(yard, cgroups):
+def test_slices_go_on_with_no_daemon_until_another_lifts_the_throttle(yard, cgroups):
     job = Ticker(yard, cgroups)
     assert job.runs_freely()
-    pause(job.runner)
-    assert job.keeps_its_pattern(time.time())
-    guard = yard.runner(cgroups=cgroups)
-    assert (scan(guard).paused, scan(guard).pattern) == (True, QUICK)
-    wait_for(0.6)
-    guard.resume()
+    throttle(job.runner)
+    assert job.is_sliced()
+    guard = yard.runner(cgroups=cgroups, trust_clock=True)
+    guards = throttle_of(guard)
+    assert (guards.share(), guards.is_ready(), guards.pulses()) == (0.25, True, True)
+    assert (scan(guard).paused, scan(guard).least_share) == (False, 0.25)
+    job.wait_for(0.06)
+    guards.set_share(1)
     assert job.runs_freely()
     stop(guard)
     eventually(lambda: not slicers(yard.folder))
 
 
+def test_a_gangs_ranks_begin_their_slices_together_and_a_new_share_only_moves_the_end(yard):
+    first, second = (Ticker(yard, cgroups=True, name=name) for name in "ab")
+    other = Ticker(yard, cgroups=True, name="c", job_id="another")
+    assert first.slices.position_s(0) == second.slices.position_s(0) != other.slices.position_s(0)
+    for shares in ((0.1, 0.5), (0.5, 0.25)):
+        for job, share in zip((first, second), shares, strict=True):
+            throttle(job.runner, share)
+            assert job.is_sliced(share)
+
+
 @either_way
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "hung"])
-def test_no_edge_is_missed_when_a_slicer_is_lost_in_a_slice_or_in_a_gap(yard, cgroups, blow):
-    job = Ticker(yard, cgroups)
+def test_a_lone_job_is_sliced_only_if_it_can_have_no_quota(yard, cgroups):
+    job = Ticker(yard, cgroups, servers=1)
+    throttle(job.runner)
+    assert job.runs_freely() if job.runner._known.record.cpu_cgroup else job.is_sliced()
+
+
+@either_way
+def test_slices_wake_no_frozen_job_and_go_on_once_it_is_resumed(yard, cgroups):
+    job = Ticker(yard, cgroups, pause="freeze")
+    throttle(job.runner)
     pause(job.runner)
     since = time.time()
-    for position_s in (0.2, 0.7):
-        eventually(lambda: len(slicers(yard.folder)) == 2)
-        time.sleep(QUICK.period_s)
-        wait_for(position_s)
+    for share in (0.1, 1, 0.25):
+        throttle_of(job.runner).set_share(share)
+        time.sleep(3 * PERIOD_S)
+    job.runner.resume()
+    [(begin, end), *_] = eventually(lambda: job.stalls(since))
+    assert begin < since and end > since + 9 * PERIOD_S
+    assert job.is_sliced()
+
+
+@either_way
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "hung"])
+def test_slices_go_on_when_a_slicer_is_lost_in_a_slice_or_in_a_gap(yard, cgroups, blow):
+    job = Ticker(yard, cgroups)
+    throttle(job.runner)
+    for position_s in (0.01, 0.06):
+        eventually(lambda: [x.name for x in slicers(yard.folder)] == [slicer_name(0.25)] * 2)
         oldest = min(slicers(yard.folder), key=lambda process: process.started)
-        procfs.send([oldest], blow)
-        time.sleep(QUICK.period_s)
-        procfs.send([oldest], signal.SIGCONT)
-    assert job.keeps_its_pattern(since, periods=5)
+        signal_in(job, position_s, [oldest], blow)
+        try:
+            assert job.is_sliced()
+        finally:
+            procfs.send([oldest], signal.SIGCONT)
+    assert job.is_sliced()
+
+
+def kill_both_in_a_gap(job):
+    eventually(lambda: len(slicers(job.folder)) == 2)
+    signal_in(job, 0.05, slicers(job.folder), signal.SIGKILL)
+    eventually(job.slicing.abandoned)
 
 
 @either_way
 def test_a_stall_ends_with_no_daemon_though_both_slicers_die_in_it(yard, cgroups):
     job = Ticker(yard, cgroups)
-    pause(job.runner)
-    eventually(job.stalls)
-    both = slicers(yard.folder)
-    wait_for(0.6)
-    since = time.time()
-    procfs.send(both, signal.SIGKILL)
-    assert eventually(lambda: job.stalls(since), 10)
+    throttle(job.runner)
+    kill_both_in_a_gap(job)
+    assert not throttle_of(job.runner).is_ready()
+    eventually(job.runs_freely, 10)
 
 
 @either_way
-@pytest.mark.parametrize("resumed", [False, True])
-def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, resumed):
+@pytest.mark.parametrize("lifted", [False, True])
+def test_a_look_by_either_daemon_mends_the_loss_of_both_slicers(yard, cgroups, lifted):
     job = Ticker(yard, cgroups)
-    pause(job.runner)
-    wait_for(0.6)
-    since = time.time()
-    procfs.send(slicers(yard.folder), signal.SIGKILL)
-    # A dying process loses its environment before it closes its files.
-    folder = yard.folder / "a/launched.ranks/1-1"
-    eventually(Slicing(RankFolder(yard.folder / "a/ranks/1-1", folder)).abandoned)
-    assert not slicers(yard.folder)
-    if resumed:  # By an agent that then died before its thaw.
-        (folder / "paused").rename(folder / "unpaused")
+    throttle(job.runner)
+    kill_both_in_a_gap(job)
+    if lifted:  # By an agent that then died before it rang.
+        job.runner._memory.write_share(1.0)
     scan(yard.runner(cgroups=cgroups))
-    eventually(lambda: job.stalls(since))
-    assert job.runs_freely() if resumed else job.keeps_its_pattern(time.time())
+    assert len(slicers(yard.folder)) == 2
+    eventually(job.runs_freely if lifted else job.is_sliced)
 
 
 @either_way
-@pytest.mark.parametrize("position_s", [0.1, 0.6], ids=["in_a_slice", "in_a_gap"])
-def test_a_lost_disk_ends_no_pattern_and_the_next_daemon_can(yard, cgroups, position_s, request):
+@pytest.mark.parametrize("position_s", [0.01, 0.06], ids=["in_a_slice", "in_a_gap"])
+def test_a_lost_disk_ends_no_slices_and_the_next_daemon_can(yard, cgroups, position_s, request):
     job = Ticker(yard, cgroups)
-    pause(job.runner)
+    throttle(job.runner)
+    eventually(lambda: [x.name for x in slicers(yard.folder)] == [slicer_name(0.25)] * 2)
+    before = {each.pid for each in slicers(yard.folder)}
     shutil.rmtree(yard.folder / "a")
     yard.runners.clear()
     request.addfinalizer(lambda: yard.runner(cgroups=cgroups))  # Through which the yard stops it.
-    assert job.keeps_its_pattern(time.time(), periods=2)
-    wait_for(position_s)
+    assert job.is_sliced()
+    job.wait_for(position_s)
     again = yard.runner(cgroups=cgroups)
-    assert scan(again).paused
-    eventually(lambda: len(slicers(yard.folder)) == 2 and not scan(again).pausing)
-    assert job.keeps_its_pattern(time.time(), periods=2)
-    again.resume()
+    assert throttle_of(again).share() == 0.25
+    eventually(lambda: scan(again) and not before & {each.pid for each in slicers(yard.folder)})
+    eventually(lambda: is_throttled(again))
+    assert job.is_sliced()
+    throttle(again, 1)
     assert job.runs_freely()
 
 
 def test_a_slicer_does_not_take_its_twin_for_its_relief_while_the_folder_is_being_deleted(yard):
     job = Ticker(yard, cgroups=False)
-    pause(job.runner)
-    eventually(lambda: [each.name for each in slicers(yard.folder)] == [SLICING] * 2)
+    throttle(job.runner)
+    eventually(lambda: [each.name for each in slicers(yard.folder)] == [slicer_name(0.25)] * 2)
     first, second = slicers(yard.folder)
     procfs.send([second], signal.SIGSTOP)
     try:
         os.unlink(os.readlink(f"/proc/{first.pid}/fd/0"))
-        assert job.keeps_its_pattern(time.time(), periods=2)
+        assert job.is_sliced()
     finally:
         procfs.send([second], signal.SIGCONT)
 
 
-def test_where_no_slicer_will_start_the_job_is_let_run_and_is_not_called_paused(yard, monkeypatch):
+def test_where_no_slicer_will_start_the_job_is_let_run_and_is_not_ready(yard, monkeypatch):
     job = Ticker(yard, cgroups=False)
-    pause(job.runner)
-    wait_for(0.6)
-    procfs.send(slicers(yard.folder), signal.SIGKILL)
+    throttle(job.runner)
+    kill_both_in_a_gap(job)
     monkeypatch.setattr(sys, "executable", "/bin/false")
-    eventually(lambda: scan(job.runner).pausing)
-    assert job.runs_freely()
+    eventually(lambda: scan(job.runner) and not is_throttled(job.runner))
+    assert job.runs_freely() and not throttle_of(job.runner).is_ready()
     monkeypatch.undo()
-    eventually(lambda: not scan(job.runner).pausing)
-    assert job.keeps_its_pattern(time.time(), periods=2)
+    eventually(lambda: scan(job.runner) and is_throttled(job.runner))
+    assert job.is_sliced() and throttle_of(job.runner).is_ready()
 
 
-def test_a_pause_whose_agent_died_before_ringing_still_begins(yard):
+def test_a_throttle_whose_agent_died_before_ringing_still_begins(yard):
     job = Ticker(yard, cgroups=False)
-    folder = yard.folder / "a/launched.ranks/1-1"
-    (folder / "unpaused").rename(folder / "paused")
-    eventually((folder / "private/gripped").exists)
-    assert job.keeps_its_pattern(time.time(), periods=2)
+    job.runner._memory.write_share(0.25)
+    eventually(lambda: is_throttled(job.runner))
+    assert job.is_sliced()
 
 
 @pytest.mark.full
-def test_a_job_that_is_sliced_for_want_of_a_lease_and_a_cap_is_told_so_in_its_log(
+def test_a_job_that_is_throttled_for_want_of_a_lease_and_a_cap_is_told_so_in_its_log(
     yard, tmp_path, capfd
 ):
     servers = Servers(yard, tmp_path, "a", cgroups=False)
     servers.launch(JobSpec("w", ("sleep", "600")))
     [runner] = servers.runners
-    with servers.agents():
+    with servers.daemons():
         eventually(lambda: "until this server has a lease again" in runner.log(1))
-        assert scan(runner).paused
+        eventually(lambda: is_throttled(runner))
     assert runner.log(1).count("wattlease: ") == 1
-    assert '"event":"job paused"' in "".join(capfd.readouterr())
+    assert '"event":"throttled"' in "".join(capfd.readouterr())
 
 
 def test_a_gang_is_sliced_only_where_the_clock_is_trusted(yard):
-    job = Ticker(yard, cgroups=False, servers=2)
-    assert job.runner.clock_in_doubt() == kernel_doubts()
-    job.runner.pause()
-    assert scan(job.runner).paused == scan(job.runner).pausable != kernel_doubts()
-    trusting = ProcessRunner(yard.folder / "a", "a", JobSettings(trust_clock=True))
-    assert scan(trusting).pausable
+    runner = yard.runner(cgroups=False)
+    runner.launch(yard.start(JobSpec("w", ("sleep", "600"), 2)))
+    scan(runner)
+    assert runner.clock_in_doubt() == kernel_doubts() != throttle_of(runner).is_ready()
+    assert throttle_of(yard.runner(cgroups=False, trust_clock=True)).is_ready()
+    eventually(lambda: [each.name for each in slicers(yard.folder)] == [slicer_name(1)] * 2)
+    throttle_of(runner).set_share(0.25)
+    time.sleep(10 * PERIOD_S)
+    assert is_throttled(runner) != kernel_doubts()
 
 
 def test_a_search_that_hangs_delays_no_thaw(yard):
@@ -235,29 +292,10 @@ def test_a_search_that_hangs_delays_no_thaw(yard):
             return job()
 
     brake = SignalBrake(Hanging(), os.open(os.devnull, os.O_WRONLY))
-    eventually(lambda: brake.hold(stopped=False, paused=True))
+    eventually(lambda: brake.hold(stopped=False, sliced=True))
     for stopped in (True, False, True, False):
-        brake.hold(stopped, paused=True)
+        brake.hold(stopped, sliced=True)
         eventually(lambda stopped=stopped: (job()[0].state == "T") == stopped)
-
-
-@pytest.mark.parametrize("seed", range(60))
-def test_steps_of_the_calendar_lengthen_no_stall_and_the_new_phase_is_taken_up(seed):
-    rng, tick_s = Random(seed), 0.005
-    pattern = Pattern(PERIOD_S, rng.choice([0.21, 0.62]), rng.uniform(0, PERIOD_S))
-    offset_s, steps = 1.7e9, set(rng.sample(range(500, 2000), rng.randint(1, 4)))
-    timetable, runs = Timetable(pattern, offset_s), []
-    for tick in range(3500):
-        offset_s += rng.choice([-1, rng.uniform(-1e4, 1e4)]) * (tick in steps)
-        timetable.follow(offset_s, tick * tick_s)
-        runs.append(timetable.runs_at(tick * tick_s))
-        assert tick < 2600 or runs[-1] == pattern.runs_at(tick * tick_s + offset_s)
-    # Only a whole slice ends a stall.
-    spans = [(running, len(list(ticks)) * tick_s) for running, ticks in groupby(runs)][1:]
-    stall_s = 0.0
-    for running, length_s in spans[:-1]:
-        stall_s = 0.0 if running and length_s > pattern.run_s - 2 * tick_s else stall_s + length_s
-        assert stall_s < PERIOD_S - pattern.run_s + 2 * tick_s
 
 
 def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(tmp_path):
@@ -274,35 +312,3 @@ def test_a_doubted_step_moves_no_process_s_calendar_and_a_trusted_one_moves_all(
     assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (True, 1000, 1000)
     system.update(doubted=False, offset_s=1000.3)
     assert (first.in_doubt(), first.offset_s(), opened().offset_s()) == (False, 1000.3, 1000.3)
-
-
-def test_a_shift_moves_the_slices_with_no_longer_stall_and_ends_with_the_pause(yard):
-    job = Ticker(yard, cgroups=False)
-    pause(job.runner)
-    since = time.time()
-    assert job.keeps_its_pattern(since, periods=1)
-    wait_for(0.8)  # Its new slice has just ended, so it must not skip the former one.
-    job.runner.shift(0.3)
-    rank = scan(job.runner)
-    assert (rank.shift_s, rank.pattern) == (0.3, QUICK.shifted(0.3))
-    moved = time.time() + 2 * QUICK.period_s
-    eventually(lambda: len(job.stalls(moved)) > 2)
-    assert max(end - begin for begin, end in job.stalls(since)) < QUICK.period_s - 0.15
-    assert min(rank.pattern.position_s(end + 0.002) for _, end in job.stalls(moved)) < 0.05
-    assert min(QUICK.position_s(end + 0.002) for _, end in job.stalls(moved)) > 0.25
-    job.runner.resume()
-    pause(job.runner)
-    assert scan(job.runner).pattern == QUICK
-
-
-def test_a_pause_soon_after_the_end_of_a_shift_tells_of_the_shifted_slices(yard):
-    job = Ticker(yard, cgroups=False)
-    pause(job.runner)
-    job.runner.shift(0.3)
-    resumed_at = time.monotonic()
-    job.runner.resume()
-    assert not scan(job.runner).former_for_s
-    job.runner.pause()
-    rank = scan(job.runner)
-    assert (rank.shift_s, rank.former_shift_s) == (0.0, 0.3)
-    assert rank.former_for_s >= QUICK.doubled_for_s(time.monotonic() - resumed_at)

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from wattlease.devices.control import READ_BACK_WAITS_S, Control, Limits
 from wattlease.devices.found_limits import FoundLimits, RecordingControl
-from wattlease.model.ports import DeviceError
+from wattlease.devices.gpu_clocks import GpuClocks
+from wattlease.model.ports import DeviceError, Throttle
 from wattlease.model.site import ServerType
 from wattlease.runner.runner import ProcessRunner
 
@@ -40,12 +41,22 @@ def holding(state: Path, *, alone: bool) -> Iterator[None]:
         os.close(folder)
 
 
+def free_throttle(throttle: Throttle, clocks: GpuClocks | None) -> None:
+    """Raises `DeviceError`."""
+    if throttle.share() < 1:
+        throttle.set_share(1.0)
+    if clocks:
+        clocks.release()
+        clocks.close()
+
+
 def free_job(runner: ProcessRunner, say: Callable[[str], None]) -> None:
     rank = runner.scan()
     if rank is None or rank.exit_code is not None:
         return
     runner.release()
     runner.resume()
+    runner.unthrottle()
     runner.disown()
     say("Its job runs freely again." if rank.paused or rank.held else "Its job runs on.")
 

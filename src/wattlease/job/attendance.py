@@ -257,7 +257,8 @@ class GangMember:
         # Even if it is unready, since the other ranks may wait for this one inside `save`.
         raised = _failure(partial(_write, folder, save))
         cause = unready or raised
-        with ending_if_stuck(cause, partial(self._report_failure, number, cause), self._stuck_s):
+        tell_agent = partial(self._report_failure, number, cause)
+        with ending_if_stuck(cause, tell_agent, self._stuck_s, self.mailbox.read_share):
             failed = self.on_any_rank(bool(cause))
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))

@@ -90,6 +90,7 @@ class Mailbox:
         self.acknowledged = folder / "acknowledged.json"
         self.paused = self.memory / "paused"
         self.wait_flag = self.memory / "waits"
+        self.share = self.memory.parent / "share"
         self.work = folder / "work"
         self.restore = folder / "restore"
         self.outbox = folder / "outbox"
@@ -100,6 +101,12 @@ class Mailbox:
             return Orders(**json.loads(self.orders.read_bytes()))
         except (OSError, ValueError):  # Neither a failing disk nor a power cut may kill the job.
             return unread or Orders()
+
+    def read_share(self) -> float:
+        """The share of its speed that the server's throttle leaves the job just now."""
+        with suppress(OSError, ValueError):
+            return float(self.share.read_bytes().partition(b" ")[0])
+        return 1.0
 
     def read_acknowledged(self) -> Acknowledged:
         try:

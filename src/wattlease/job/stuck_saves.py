@@ -18,22 +18,24 @@ STUCK_VARIABLE = "WATTLEASE_STUCK_SAVE_S"
 STUCK_SAVE = 124
 """The exit code, which is that of `timeout`."""
 LOOK_S = 0.1
-"""Time is counted in looks, so a freeze counts as one look, and slices only as they run."""
+"""Time is counted in looks, so a freeze counts as one look. A throttled look counts for less."""
 LOOKS_BEFORE_TELLING = 20
 
 
 @contextmanager
-def ending_if_stuck(cause: str, tell_agent: Callable[[], None], stuck_s: float) -> Iterator[None]:
+def ending_if_stuck(
+    cause: str, tell_agent: Callable[[], None], stuck_s: float, share: Callable[[], float]
+) -> Iterator[None]:
     """Around the wait for the other ranks. With no `cause`, this rank's save has not raised."""
     returned = threading.Event()
 
     def watch() -> None:
-        looks = 0
+        looks, waited_s = 0, 0.0
         while not returned.wait(LOOK_S):
-            looks += 1
+            looks, waited_s = looks + 1, waited_s + LOOK_S * share()
             if looks == LOOKS_BEFORE_TELLING:
                 tell_agent()
-            if looks * LOOK_S > stuck_s:
+            if waited_s > stuck_s:
                 say(f"the other ranks are still in `save`, {stuck_s:g} s after it raised {cause}")
                 os._exit(STUCK_SAVE)
 

@@ -1,6 +1,6 @@
-"""Which pods may be sliced, and which must run in step. Adapter and nodes share these rules.
+"""Which pods may be throttled, and which must run in step. Adapter and nodes share these rules.
 
-Offers count on a pod's slices, so nothing that happens to a pod may end them: it stays sliced while
+Offers count on a pod's throttle, so nothing that happens to a pod may end it: it stays slow while
 it starts, restarts, and is deleted or evicted. Kubernetes times all of those, and lets nobody add
 time to a pod that exists. So an admission policy adds it when the pod is created, and `objection`
 accepts only a pod that has enough. It never looks at a pod's status.
@@ -10,7 +10,6 @@ import math
 import zlib
 
 from wattlease.kube.objects import ContainerProbe, Pod, PodContainer
-from wattlease.model.slices import Pattern
 
 PREFIX = "kubernetes:"
 """Begins the `external` of each node's job."""
@@ -29,7 +28,7 @@ NO_GANG = "none"
 GANG_CHARS = 100
 GRACE_KEY = f"{OUR_KEYS}grace-s"
 """The running time that a pod needs to end in. An admission policy moves a new pod's grace period
-to this annotation, and gives it one that is long enough for as much running time in slices."""
+to this annotation, and gives it one that is long enough for as much work when throttled."""
 START_KEY = f"{OUR_KEYS}start-s"
 """The running time that its containers need to start in. The same policy lengthens their probes."""
 PROBE_KEY = f"{OUR_KEYS}probe-s"
@@ -38,6 +37,8 @@ DEADLINE_KEY = f"{OUR_KEYS}deadline-s"
 """The deadline that it asked for. A policy has lengthened its own, so that it outlasts any cap."""
 AT_ONCE_S = 1
 """A grace period of no more than this is how Kubernetes is told not to wait for a save."""
+STALL_S = 0.1
+"""The longest that the throttle holds a pod still."""
 
 
 def gang_of(pod: Pod) -> str:
@@ -63,8 +64,8 @@ def is_system_pod(pod: Pod) -> bool:
     )
 
 
-def objection(pod: Pod, pattern: Pattern, kubelet_grace_s: int | None = None) -> str | None:
-    """Why this pod may never be sliced by this pattern, if there is a reason.
+def objection(pod: Pod, least_run: float, kubelet_grace_s: int | None = None) -> str | None:
+    """Why this pod may never be throttled to this share, if there is a reason.
 
     `kubelet_grace_s` is the most that its kubelet gives a pod which it ends by itself.
     """
@@ -72,16 +73,18 @@ def objection(pod: Pod, pattern: Pattern, kubelet_grace_s: int | None = None) ->
         return "it is a system pod"
     if pod.spec.active_deadline_seconds is not None:
         return "its own activeDeadlineSeconds cannot be raised"
-    if not _annotations_allow(pod.metadata.annotations, pattern):
-        return "its annotations do not allow these slices"
-    grace_s = least_grace_s(pod, pattern) if _grace_s(pod) > AT_ONCE_S else 0
+    if not _annotations_allow(pod.metadata.annotations, least_run):
+        return "its annotations do not allow this share"
+    grace_s = least_grace_s(pod, least_run) if _grace_s(pod) > AT_ONCE_S else 0
     if cuts_short(_grace_s(pod), grace_s):
-        return f"to save in slices when it is deleted, it needs a grace period of {grace_s} s"
+        return f"to save at that share when it is deleted, it needs a grace period of {grace_s} s"
     if cuts_short(kubelet_grace_s, grace_s):
-        return f"to save in slices when its kubelet ends it, it needs kubelet_grace_s = {grace_s}"
+        return (
+            f"to save at that share when its kubelet ends it, it needs kubelet_grace_s = {grace_s}"
+        )
     for container, _ in pod.lasting:
-        if lack := _probes_lack(pod, container, pattern, grace_s) or _start_lack(
-            pod, container, pattern
+        if lack := _probes_lack(pod, container, least_run, grace_s) or _start_lack(
+            pod, container, least_run
         ):
             return f"a probe of {container.name} needs {lack}"
     return None
@@ -97,25 +100,25 @@ def cuts_short(given_s: float | None, needed_s: float) -> bool:
     return given_s is not None and AT_ONCE_S < given_s < needed_s
 
 
-def _probes_lack(pod: Pod, container: PodContainer, pattern: Pattern, grace_s: int) -> str | None:
+def _probes_lack(pod: Pod, container: PodContainer, least_run: float, grace_s: int) -> str | None:
     probes = container.liveness_probe, container.readiness_probe, container.startup_probe
     for probe in filter(None, probes):
-        if probe.timeout_seconds < (needed_s := _least_timeout_s(pod, probe, pattern)):
+        if probe.timeout_seconds < (needed_s := _least_timeout_s(pod, probe, least_run)):
             return f"timeoutSeconds: {needed_s}"
         if cuts_short(probe.termination_grace_period_seconds, grace_s):
             return f"terminationGracePeriodSeconds: {grace_s}"
     return None
 
 
-def _start_lack(pod: Pod, container: PodContainer, pattern: Pattern) -> str | None:
+def _start_lack(pod: Pod, container: PodContainer, least_run: float) -> str | None:
     """A startup probe times each start of its container. With none, the liveness probe does."""
     if (probe := container.startup_probe or container.liveness_probe) is None:
         return None
     # The first try comes at any moment of the first period, so only the other periods are sure.
     at_best_s = probe.initial_delay_seconds + probe.period_seconds * probe.failure_threshold
-    needed_s = _in_slices_s(_annotated_s(pod, START_KEY, at_best_s), pattern)
+    needed_s = _throttled_s(_annotated_s(pod, START_KEY, at_best_s), least_run)
     if at_best_s - probe.period_seconds < needed_s:
-        return f"to allow {needed_s} s for a start in slices"
+        return f"to allow {needed_s} s for a throttled start"
     return None
 
 
@@ -125,10 +128,10 @@ def _grace_s(pod: Pod) -> int:
     return pod.spec.termination_grace_period_seconds if given_s is None else given_s
 
 
-def least_grace_s(pod: Pod, pattern: Pattern) -> int:
-    """The grace period that gives it its time to save, even if it is deleted as a stall begins."""
+def least_grace_s(pod: Pod, least_run: float) -> int:
+    """The grace period that gives it its time to save."""
     saving_s = _annotated_s(pod, GRACE_KEY, pod.spec.termination_grace_period_seconds)
-    return _in_slices_s(saving_s, pattern)
+    return _throttled_s(saving_s, least_run)
 
 
 def _annotated_s(pod: Pod, key: str, if_unsaid_s: int) -> int:
@@ -136,25 +139,25 @@ def _annotated_s(pod: Pod, key: str, if_unsaid_s: int) -> int:
     return int(said) if said.isascii() and said.isdigit() and len(said) < 10 else if_unsaid_s
 
 
-def _in_slices_s(running_s: int, pattern: Pattern) -> int:
-    return math.ceil(running_s / pattern.duty + pattern.period_s - pattern.run_s)
+def _throttled_s(running_s: int, least_run: float) -> int:
+    return math.ceil(running_s / least_run + STALL_S)
 
 
-def _least_timeout_s(pod: Pod, probe: ContainerProbe, pattern: Pattern) -> int:
+def _least_timeout_s(pod: Pod, probe: ContainerProbe, least_run: float) -> int:
     """The kernel answers a TCP probe. Any other may need all of the time that it asked for."""
     if probe.tcp_socket is not None:
         return 0
-    return _in_slices_s(_annotated_s(pod, PROBE_KEY, probe.timeout_seconds), pattern)
+    return _throttled_s(_annotated_s(pod, PROBE_KEY, probe.timeout_seconds), least_run)
 
 
-def _annotations_allow(annotations: dict[str, str], pattern: Pattern) -> bool:
+def _annotations_allow(annotations: dict[str, str], least_run: float) -> bool:
     """One that cannot be read allows nothing, since its writer may have meant `never`."""
     try:
-        least_run = float(annotations.get(f"{OUR_KEYS}least-run", 0))
+        wished = float(annotations.get(f"{OUR_KEYS}least-run", 0))
         stall_s = float(annotations.get(f"{OUR_KEYS}longest-stall-s", math.inf))
     except ValueError:
         return False
-    gentle = pattern.duty >= least_run and pattern.period_s - pattern.run_s <= stall_s
+    gentle = least_run >= wished and stall_s >= STALL_S
     return gentle and annotations.get(f"{OUR_KEYS}pause", "slice") in ("slice", "freeze")
 
 

@@ -11,35 +11,41 @@ from typing import Protocol
 from wattlease.runner import procfs, stop_signals
 from wattlease.runner.groups import Freezers, Group, SignalledGroup
 from wattlease.runner.procfs import Process
+from wattlease.system import clock
 
 LAUNCHERS = ("srun", "mpirun", "mpiexec", "orterun", "prterun")
 """Left awake: they only pass output on, and would print a line into it for every SIGCONT."""
-NEXT_STEP_S = 0.2
-"""How often a job that is between two steps is looked for, while it should be stopped."""
+SEARCH_REST = 20
+"""Between two routine searches it rests this many times as long as a search takes."""
+LONGEST_REST_S = 2.0
 
 
 class Brake(Protocol):
-    def hold(self, stopped: bool, paused: bool) -> bool:
+    def hold(self, stopped: bool, sliced: bool) -> bool:
         """Stop the job or let it run. Cheap to repeat. False while it cannot find the job."""
+
+    def is_hindered(self, needs_slices: bool) -> bool:
+        """Whether it is known that the job could not be slowed just now."""
+        return False
 
 
 def brake_for(group: Group, bell: int) -> Brake:
     return SignalBrake(group, bell) if isinstance(group, SignalledGroup) else FreezerBrake(group)
 
 
-class FreezerBrake:
+class FreezerBrake(Brake):
     def __init__(self, group: Group) -> None:
         self._group = group
         self._stopped: bool | None = None
 
-    def hold(self, stopped: bool, paused: bool) -> bool:
+    def hold(self, stopped: bool, sliced: bool) -> bool:
         if stopped != self._stopped:
             (self._group.freeze if stopped else self._group.thaw)()
             self._stopped = stopped
         return True
 
 
-class SignalBrake:
+class SignalBrake(Brake):
     """An edge signals the processes already known. A thread then looks for others.
 
     That search reads the whole process table, which is slow, and can hang on a process that does.
@@ -47,27 +53,27 @@ class SignalBrake:
 
     def __init__(self, group: SignalledGroup, bell: int) -> None:
         self._group, self._bell = group, bell
-        self._stopped = self._paused = False
+        self._stopped = self._sliced = False
         self._handles: dict[Process, int] = {}
         """By the processes as the last search saw them."""
         self._visible = False
-        """It was found in this pause, so with all of those processes ended it is between steps."""
+        """It was found since the slices began, so with no process left it is between steps."""
         self._freezers = Freezers()
         self._found: SimpleQueue[tuple[dict[Process, int], Freezers]] = SimpleQueue()
-        self._search = threading.Event()
+        self._search, self._rested_at = threading.Event(), 0.0
         self._search.set()  # An earlier slicer may have left the job stopped.
         threading.Thread(target=self._keep_searching, daemon=True).start()
 
-    def hold(self, stopped: bool, paused: bool) -> bool:
+    def hold(self, stopped: bool, sliced: bool) -> bool:
         if stopped > self._stopped:
             self._stop()
         elif stopped < self._stopped:
             self._resume(self._handles)
         # One search a period is enough, and one at the end for what only the other slicer found.
-        if stopped > self._stopped or paused != self._paused:
+        if (stopped > self._stopped and clock.now() >= self._rested_at) or sliced != self._sliced:
             self._search.set()
-        self._stopped, self._paused = stopped, paused
-        self._visible &= paused
+        self._stopped, self._sliced = stopped, sliced
+        self._visible &= sliced
         while not self._found.empty():
             self._adopt(*self._found.get())
         return bool(self._handles) or self._visible
@@ -76,7 +82,7 @@ class SignalBrake:
         self._let_go(found, freezers)
         known, self._handles, self._freezers = self._handles, found, freezers
         if found:
-            self._visible = self._paused
+            self._visible = self._sliced
         elif any(procfs.look_again(each.pid, each.started) for each in known):
             self._visible = False
         for handle in known.values():
@@ -87,18 +93,11 @@ class SignalBrake:
             self._stop()
             if _names(self._handles) - _names(known):  # They may have forked before they stopped.
                 self._search.set()
-            elif self._visible and not found:
-                self._search_soon()
         else:
             self._resume(each for each in self._handles if each.state == "T")
 
-    def _search_soon(self) -> None:
-        timer = threading.Timer(NEXT_STEP_S, self._search.set)
-        timer.daemon = True
-        timer.start()
-
     def _let_go(self, kept: Iterable[Process], freezers: Freezers) -> None:
-        """A tenant that may no longer be paused must not be left in the stop that it is in."""
+        """A tenant that may no longer be slowed must not be left in the stop that it is in."""
         names = _names(kept)
         dropped = [each for each in self._handles if (each.pid, each.started) not in names]
         if dropped and self._stopped:
@@ -124,6 +123,7 @@ class SignalBrake:
     def _keep_searching(self) -> None:
         while self._search.wait():
             self._search.clear()
+            began = clock.now()
             with suppress(OSError):  # The next edge searches again.
                 members = self._group.members()
                 freezers = self._group.freezers(members)
@@ -131,6 +131,7 @@ class SignalBrake:
                 opened = ((each, procfs.open_handle(each)) for each in wanted)
                 self._found.put(({it: held for it, held in opened if held is not None}, freezers))
                 os.write(self._bell, b"1")
+            self._rested_at = clock.now() + min(SEARCH_REST * (clock.now() - began), LONGEST_REST_S)
 
 
 def _names(processes: Iterable[Process]) -> set[tuple[int, int]]:

@@ -13,10 +13,11 @@ from pathlib import Path
 import msgspec
 
 from wattlease.job.mailbox import replace_file
-from wattlease.model.slices import CLOCK_ERROR_S
+from wattlease.model.timing import Ratings
 from wattlease.runner import procfs
 from wattlease.system import clock
 
+CLOCK_ERROR_S = Ratings().clock_error_s
 MOST_MAXERROR_S = 2.0
 """The kernel adds 0.5 ms a second until the next update, so this is about an hour without one."""
 SAME_OFFSET_S = 0.001

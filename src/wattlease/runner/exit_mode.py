@@ -58,7 +58,7 @@ class ExitMode:
         as_keeper = {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1", STUCK_VARIABLE: "inf"}
         self._member = GangMember(environment | as_keeper, 0.0)
         self._files = KeptFiles(rule, Path.cwd(), self._member.links)
-        self._clock = AwakeClock()
+        self._clock = AwakeClock(self._member.mailbox.read_share)
         check = Check(rule.check, environment | {CHECK_VARIABLE: "1"}, self._clock)
         self._read = read_as_done if start.done else check.read
         self._copier = DumpCopier(self._files, self._read, self._member, start, self._clock)

@@ -157,6 +157,7 @@ class DiskWaryRunner(ProcessRunner):
         """
         if instance.record.external is not None:
             self.resume()
+            instance.let_go()
         instance.end()
         if instance.record.external is None:
             self._disk.submit(on_disk)

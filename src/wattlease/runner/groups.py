@@ -1,7 +1,6 @@
 """Ways to find, freeze and kill all of a rank's processes."""
 
 import errno
-import os
 import re
 import signal
 from abc import ABC, abstractmethod
@@ -16,6 +15,8 @@ from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.procfs import Process
 
 STOP_PASSES = 4
+AGENTS_SUBGROUP = "wattlease-daemon"
+"""Its unit's `DelegateSubgroup`. Ranks then go beside it, where they can have a CPU quota."""
 
 
 class Group(ABC):
@@ -142,11 +143,10 @@ class Cgroup(Group):
     @classmethod
     def create(cls, name: str) -> "Cgroup | None":
         """None where no cgroup v2 with a freezer is writable."""
-        tables = (Path("/proc/self", table).read_bytes() for table in ("mounts", "cgroup"))
-        parent = cgroup_parent(*map(os.fsdecode, tables))
-        if parent is None:
+        own = cgroup_parent(procfs.mount_table(), "\n".join(procfs.cgroups("self")))
+        if own is None:
             return None
-        group = cls(parent / name)
+        group = cls((own.parent if own.name == AGENTS_SUBGROUP else own) / name)
         try:
             group.job.mkdir(parents=True, exist_ok=True)
             group.keeper.mkdir(exist_ok=True)
@@ -218,6 +218,6 @@ def cgroup_parent(mount_table: str, membership: str) -> Path | None:
     points = [point for _, point, kind, *_ in mounts if kind == "cgroup2"]
     if not points:
         return None
-    top = Path(re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), points[-1]))
+    top = procfs.mount_point(points[-1])
     own = re.search(r"^0::/(.*)$", membership, re.MULTILINE)
     return top / own[1] if own else None

@@ -1,5 +1,6 @@
 """One launched rank: its record, its files and its processes."""
 
+from os.path import exists  # Unlike `Path.exists`, it raises nothing when the disk is dead.
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,12 +13,13 @@ from wattlease.runner.folders import KEEPER_LOST, InstanceRecord, RankFolder
 from wattlease.runner.groups import Cgroup, Family, Group, SignalledGroup
 from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.pods import NodePods
+from wattlease.runner.quotas import Quotas
 from wattlease.runner.rank_memory import RankMemory
+from wattlease.runner.share_file import ShareFile
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
 from wattlease.runner.ssh_guests import kill_guests
 from wattlease.runner.state_folder import read_ended
-from wattlease.system import clock
 
 
 def group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
@@ -51,17 +53,48 @@ class Instance:
 
     @property
     def pausable(self) -> bool:
-        """Ranks whose clocks disagree would run at different times, and so never together."""
-        if self.record.pause != "slice":
-            return self.record.pause != "never"
-        return self._slices is not None and not (self._slices.gang and self._calendar.in_doubt())
+        return self.record.stoppable and self.record.pause in ("freeze", "step")
+
+    def can_be_throttled(self) -> bool:
+        """By its slicers. Ranks whose clocks disagree would run at different times."""
+        if self._slices is None or (self._slices.gang and self._calendar.in_doubt()):
+            return False
+        return not (exists(self._slicing.hindered) or self._slicing.abandoned())
+
+    def follow_share(self, wake: bool = True) -> None:
+        """See that it has its slicers. Where none will start, nothing may be left to stall it."""
+        if self._slices is None or self._slicing.attend(wake):
+            return
+        share = self._slicing.share(if_lost=1.0)
+        if (share < 1 or exists(self._slicing.gripped)) and not self._is_frozen():
+            self.group.thaw()
+            self._slicing.mark(gripped=False)
+        if share == 1:
+            Quotas(self.folder.quotas).release()
+
+    def unthrottle(self) -> None:
+        """Wherever its folder in memory is."""
+        if self._slicing.share(if_lost=1.0) < 1:
+            ShareFile(self.folder.share).write(1.0)
+        self.follow_share()
+
+    def let_go(self) -> None:
+        """For another scheduler's job, which goes on without us."""
+        if self._slices is not None:
+            self._slicing.dismiss()
+            if self._slicing.gripped.exists() or self._slicing.abandoned():
+                self.group.thaw()
+            self._slicing.attend(wake=True)
+            Quotas(self.folder.quotas).release()
+
+    def _is_frozen(self) -> bool:
+        return self.record.pause == "freeze" and self.folder.paused.exists()
 
     def settle(self) -> bool:
         """Bring the processes in line with the pause marker. True if they are frozen."""
-        if self._slices is not None:
-            self._slicing.attend(wake=True)
         if self.record.pause != "freeze":
             return False
+        self.follow_share()
         while True:
             wanted = self.folder.paused.exists()
             frozen = wanted and self.group.freeze()
@@ -77,22 +110,9 @@ class Instance:
             return False
         if self.record.boot == procfs.boot_id():
             kill_guests(self.folder.hosts)
+            if self.record.cpu_cgroup:
+                self.record.cpu_cgroup.remove()
         return True
-
-    def shift(self, shift_s: float) -> None:
-        """The slicers of a rank with no folder on tmpfs are too old to follow."""
-        if self._slices and not self._slices.gang and self.folder.in_memory:
-            self._slicing.shift(shift_s)
-
-    def _shifts_s(self, paused: bool) -> tuple[float, float, float]:
-        """Its shift, the one before, and for how much longer it runs in the slices of both."""
-        if not (paused and self._slices and (last := self._slicing.shifting()).at):
-            return 0.0, 0.0, 0.0
-        both_s = self._slices.pattern.doubled_for_s(clock.now() - last.at)
-        return last.shift_s, last.former_s, both_s
-
-    def unshift(self) -> None:
-        self._slicing.unshift()
 
     def look(self, boot: str, note: Path | None) -> Rank | None:
         """None if a reboot ended it. Its keeper leaves the exit code in `note` as well."""
@@ -113,7 +133,6 @@ class Instance:
         paused = self.folder.paused.exists()
         live = exit_code is None and not stopping
         waiting = record.pause == "step" and self._waits(status.waiting)
-        shift_s, former_shift_s, former_for_s = self._shifts_s(paused)
         return Rank(
             token=record.token,
             job=record.job,
@@ -124,10 +143,6 @@ class Instance:
             held=orders.save if orders.hold and status.held == orders.save else 0,
             progress_s=status.progress_s,
             exit_code=exit_code,
-            pattern=self._slices.pattern.shifted(shift_s) if self._slices else None,
-            shift_s=shift_s,
-            former_shift_s=former_shift_s,
-            former_for_s=former_for_s,
             cause=folder.last_words(exit_code) if exit_code else "",
             ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,
@@ -138,6 +153,8 @@ class Instance:
             unmovable=status.unmovable,
             went_back=status.went_back,
             wants_save=status.wants_save,
+            least_share=record.least_share,
+            shared=record.shared,
         )
 
     def look_in_memory(self, last: Rank) -> Rank:
@@ -146,7 +163,6 @@ class Instance:
         waiting = self.record.pause == "step" and self._waits(last.paused and not last.pausing)
         rank = replace(last, paused=paused, pausable=self.pausable)
         rank.pausing = not self._keep(paused) and paused and not waiting
-        rank.shift_s, rank.former_shift_s, rank.former_for_s = self._shifts_s(paused)
         if not self.folder.read_orders().save:
             rank.held, rank.awaits_verdict = 0, False
         return rank
@@ -157,43 +173,30 @@ class Instance:
         return as_written if shown is None else shown
 
     def _keep(self, paused: bool) -> bool:
-        """See that a pause holds, or could. True if the job is frozen, or sliced for good."""
-        if self._slices is None:
-            return paused and self.settle()
-        if not self._slicing.attend():
-            if paused:  # No slicer will run here. A stall would cost the job its work.
-                self.group.thaw()
-                self._slicing.mark(gripped=False)
-            return False
-        return self._slicing.gripped.exists()
+        """See that the throttle and a pause hold, or could. True if the job is frozen."""
+        self.follow_share(wake=False)
+        return paused and self.settle()
 
 
-class DisklessPauser:
-    """Pauses the server's rank by what is in memory alone, so that no disk can hold it up."""
+class RankInMemory:
+    """The server's rank, by what is in memory alone, so that no disk can hold a caller up."""
 
     def __init__(self, memory: RankMemory, server: str, calendar: TrustedCalendar) -> None:
-        self._memory, self._server, self._calendar = memory, server, calendar
+        self.memory, self._server, self._calendar = memory, server, calendar
         self._known: Instance | None = None
 
-    def pause(self) -> InstanceRecord | None:
-        """The rank, if it ran until now."""
-        if (found := self._memory.newest()) is None:
+    def find(self) -> Instance | None:
+        if (found := self.memory.newest()) is None:
             return None
         if self._known is None or self._known.record != found[0]:
             self._known = Instance(*found, self._server, self._calendar)
-        if not self._known.pausable:
-            return None
-        ran = not self._known.folder.paused.exists()
-        self._known.folder.mark(paused=True)
-        self._known.settle()
-        return self._known.record if ran else None
+        return self._known
 
-    def take_over(self, stuck: bool) -> None:
-        """The disk has failed under a rank of an older format. Its slices go on, or can begin."""
-        if self._memory.newest() is None and (found := self._memory.newest(standby=True)):
-            record, folder = found
-            wanted = record.pause != "step" and (stuck or Slicing(folder).under_way())
-            if wanted and Instance(record, folder, self._server, self._calendar).pausable:
-                folder.mark(paused=True)
-                folder.standby.rename(folder.record)
-                self.pause()
+    def pause(self) -> InstanceRecord | None:
+        """The rank, if it ran until now."""
+        if (instance := self.find()) is None or not instance.pausable:
+            return None
+        ran = not instance.folder.paused.exists()
+        instance.folder.mark(paused=True)
+        instance.settle()
+        return instance.record if ran else None

@@ -2,11 +2,13 @@
 
 import ctypes
 import os
+import re
 import signal
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import NamedTuple
+from pathlib import Path
+from typing import Literal, NamedTuple
 
 # Called by number, since Python built against old headers, as conda's is, has neither.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
@@ -104,9 +106,18 @@ def limits(pid: int) -> bytes:
     return _read(f"/proc/{pid}/limits")
 
 
-def cgroups(pid: int) -> list[str]:
+def cgroups(pid: int | Literal["self"]) -> list[str]:
     """One `HIERARCHY:CONTROLLERS:PATH` for each hierarchy."""
     return os.fsdecode(_read(f"/proc/{pid}/cgroup")).splitlines()
+
+
+def mount_table() -> str:
+    return os.fsdecode(_read("/proc/self/mounts"))
+
+
+def mount_point(field: str) -> Path:
+    """The table writes a space, and some other characters, as a backslash and an octal number."""
+    return Path(re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), field))
 
 
 def socket_paths(pid: int) -> list[str]:

@@ -1,9 +1,11 @@
-"""The runner's folder on tmpfs, which holds all that is needed to pause a rank.
+"""The runner's folder on tmpfs, which holds all that is needed to pause or throttle a rank.
 
 TOKEN-JOB/paused or unpaused    the pause marker
 TOKEN-JOB/orders.json           what the job is asked to do
-TOKEN-JOB/private/              the rank's record, and its slicers' pattern and bells
+TOKEN-JOB/private/              the rank's record, and its slicers' terms and bells
 calendar                        the last trusted time, for slices
+share                           what the throttle was last asked for
+quotas/                         the CPU quotas that cgroups had before ours
 stopped                         a rank that was stopped while the disk took no change
 """
 
@@ -18,10 +20,7 @@ from msgspec.structs import replace
 from wattlease.job.mailbox import replace_file
 from wattlease.runner import procfs
 from wattlease.runner.folders import InstanceRecord, RankFolder, make_folder
-from wattlease.runner.slicing import Slicing
-
-IN_MEMORY_FROM_FORMAT = 5
-"""Until then a server may go back to a release that pauses a rank only through its folder."""
+from wattlease.runner.share_file import ShareFile
 
 
 class RankMemory:
@@ -29,15 +28,15 @@ class RankMemory:
         """It is beside `launched`, the file that names the last launch."""
         self.path = launched.resolve().with_name(f"{launched.name}.ranks")
         self.calendar = self.path / "calendar"
+        self.share, self.quotas = ShareFile(self.path / "share"), self.path / "quotas"
         self.stopped = self.path / "stopped"
         self._boot = procfs.boot_id()
 
-    def newest(self, standby: bool = False) -> tuple[InstanceRecord, RankFolder] | None:
+    def newest(self) -> tuple[InstanceRecord, RankFolder] | None:
         with suppress(OSError, ValueError):
             names = [name for name in os.listdir(self.path) if "-" in name]
             home = self.path / max(names, key=lambda name: int(name.partition("-")[0]))
-            file = RankFolder(home).standby if standby else RankFolder(home).record
-            record = msgspec.json.decode(file.read_bytes(), type=InstanceRecord)
+            record = msgspec.json.decode(RankFolder(home).record.read_bytes(), type=InstanceRecord)
             if record.boot == self._boot:
                 return record, RankFolder(Path(record.folder), home)
         return None
@@ -45,8 +44,14 @@ class RankMemory:
     def prepare(self, former_calendar: Path) -> None:
         with suppress(OSError):
             make_folder(self.path, 0o711)
+            if self.share.path.exists() and self.share.read() is None:  # It is of another boot.
+                self.share.path.unlink()
             if not self.calendar.exists():
                 replace_file(self.calendar, former_calendar.read_bytes())
+
+    def write_share(self, share: float) -> None:
+        make_folder(self.path, 0o711)
+        self.share.write(share)
 
     def take_in(self, record: InstanceRecord, on_disk: RankFolder) -> InstanceRecord:
         """Copy what a rank's folder says. The copy counts once the record given is kept in it."""
@@ -55,15 +60,7 @@ class RankMemory:
         folder.prepare_memory()
         folder.mark(on_disk.paused.exists())
         folder.write_orders(on_disk.read_orders())
-        if slices := Slicing(on_disk).read():
-            Slicing(folder).prepare(replace(slices, calendar=str(self.calendar)))
         return replace(record, memory=str(folder.memory), folder=str(on_disk.folder), spare="")
-
-    def stand_by(self, record: InstanceRecord, on_disk: RankFolder) -> None:
-        """Keep a copy with which the guard can take the rank in, should the disk fail."""
-        standby = self.home_of(on_disk).standby
-        if not standby.exists():
-            replace_file(standby, msgspec.json.encode(self.take_in(record, on_disk)))
 
     def home_of(self, on_disk: RankFolder) -> RankFolder:
         return RankFolder(on_disk.folder, self.path / on_disk.folder.name)

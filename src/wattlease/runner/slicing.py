@@ -1,4 +1,4 @@
-"""What the agent and the guard know of a rank's slicers, the processes that keep its pattern.
+"""What the agent and the guard know of a rank's slicers, the processes that keep it throttled.
 
 Neither daemon ever stops a sliced job itself, since it might die before the thaw. Two slicers
 each make every edge, so that one can die or hang at any moment and no edge is late.
@@ -8,47 +8,48 @@ import errno
 import os
 import subprocess
 import sys
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from wattlease.model.slices import CLOCK_ERROR_S, Pattern
-from wattlease.model.timing import LeaseTime
 from wattlease.runner import procfs
 from wattlease.runner.folders import SLICERS, RankFolder, flip
+from wattlease.runner.share_file import ShareFile
 from wattlease.system import clock
-from wattlease.system.files import write_private
 
+PERIOD_S = 0.1
+"""A sliced job runs for its share of each. Shorter ones cost speed: journal/cpu-throttle.md."""
 RETRY_S = 1.0
 """After a slicer has failed by itself, no other is started for this long."""
 FOLDER_VARIABLE = "WATTLEASE_SLICES"
 """Not the job's own variable, which would make a slicer one of the job's processes."""
 MEMORY_VARIABLE = "WATTLEASE_SLICES_MEMORY"
-SLICING, WAITING = "wattlease-slice", "wattlease-wait"
-"""A slicer's process name, which says whether its pattern runs though every file is lost."""
+SLICING, WAITING = "wattlease-", "wattlease-wait"
+"""A slicer's process name. The first is followed by the share in percent, which outlives files."""
 
 
 class Slices(Struct, frozen=True):
     """All that a slicer needs."""
 
-    pattern: Pattern
+    name: str
+    """The same on every server that must run in step."""
     gang: bool
+    least_run: float
     server: str
-    calendar: str
     trust_clock: bool
-    record: str
-    """Where the instance's record is on the disk, for a rank that has no folder on tmpfs."""
-    clock_error_s: float = CLOCK_ERROR_S
+    clock_error_s: float
+
+    def position_s(self, calendar_s: float) -> float:
+        """The time since the last slice began. The phase follows from the name alone."""
+        phase_s = PERIOD_S * zlib.crc32(self.name.encode(errors="replace")) / (1 << 32)
+        return (calendar_s - phase_s) % PERIOD_S
 
 
-class Shifting(Struct, frozen=True):
-    """The last change to the pattern's phase. A slicer that starts later needs all of it."""
-
-    shift_s: float = 0.0
-    former_s: float = 0.0
-    at: LeaseTime = 0.0
+def slicer_name(share: float) -> str:
+    return WAITING if share == 1 else f"{SLICING}{int(100 * share)}"
 
 
 class Slicing:
@@ -56,9 +57,12 @@ class Slicing:
         self.folder = folder
         self.file = folder.private_memory / "slices.json"
         self.gripped = folder.private_memory / "gripped"
-        """A slicer has the paused job's processes in hand."""
+        """A slicer has the throttled job's processes in hand."""
         self.loose = folder.private_memory / "loose"
-        self._shifting = folder.private_memory / "shifting.json"
+        self.hindered = folder.private_memory / "hindered"
+        """A slicer knows that it could not slow the job."""
+        self._dismissed = folder.private_memory / "dismissed"
+        self._share = ShareFile(folder.share)
         # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
         self._bells = [folder.private_memory / f"slicer-{number}" for number in range(SLICERS)]
         self._children: list[subprocess.Popen[bytes]] = []
@@ -68,45 +72,26 @@ class Slicing:
         """Every file is made now, while the job cannot have filled the disk."""
         self.file.write_bytes(msgspec.json.encode(slices))
         self.gripped.unlink(missing_ok=True)
-        self._forget_shift()
         self.loose.touch()
         for bell in self._bells:
             with suppress(FileExistsError):
                 os.mkfifo(bell, 0o600)
 
     def read(self) -> Slices | None:
-        """None for a job that is not sliced."""
+        """None for a job that has no slicers."""
         try:
             return msgspec.json.decode(self.file.read_bytes(), type=Slices)
         except (FileNotFoundError, msgspec.DecodeError):  # A power cut can empty it.
             return None
 
-    def shifting(self) -> Shifting:
-        try:
-            return msgspec.json.decode(self._shifting.read_bytes(), type=Shifting)
-        except (OSError, msgspec.DecodeError):
-            return Shifting()
+    def share(self, if_lost: float) -> float:
+        """At which the slicers must keep the job."""
+        return 1.0 if os.path.exists(self._dismissed) else self._share.read() or if_lost
 
-    def shift(self, shift_s: float) -> None:
-        with suppress(OSError):  # Its reports then show the leader that it has not moved.
-            self._note_shift(shift_s)
-        self.attend(wake=True)
-
-    def unshift(self) -> None:
-        """This is a shift too: a job that is soon paused again still has its former slices."""
-        try:
-            if self.shifting().shift_s:
-                self._note_shift(0.0)
-        except OSError:
-            self._forget_shift()
-
-    def _note_shift(self, shift_s: float) -> None:
-        shifting = Shifting(shift_s, self.shifting().shift_s, clock.now())
-        write_private(self._shifting, msgspec.json.encode(shifting), sync=False)
-
-    def _forget_shift(self) -> None:
-        with suppress(OSError):
-            self._shifting.unlink()
+    def dismiss(self) -> None:
+        """The job is no longer ours to slow, whatever the server's share is."""
+        with suppress(OSError):  # The slicers let go anyway, once its record has gone.
+            self._dismissed.touch()
 
     def attend(self, wake: bool = False) -> bool:
         """Start any slicer that is missing. False if there is none and none can be started."""
@@ -116,10 +101,11 @@ class Slicing:
         found = [self._ring(bell, wake) or self._start(bell) for bell in self._bells]
         return any(found)
 
-    def mark(self, gripped: bool) -> None:
+    def mark(self, gripped: bool, hindered: bool = False) -> None:
         markers = self.loose, self.gripped
         with suppress(OSError):
             flip(markers[not gripped], markers[gripped])
+            self.hindered.touch() if hindered else self.hindered.unlink(missing_ok=True)
 
     def owns(self, bell: int) -> bool:
         """Whether this open file is one of the folder's bells, as it is unless that is lost."""
@@ -136,14 +122,18 @@ class Slicing:
         """Whether the bells are there, and none has a slicer."""
         return all(os.path.exists(x) and not self._ring(x, wake=False) for x in self._bells)
 
-    def under_way(self) -> bool:
-        """By the processes alone. Only those of our own user are believed."""
-        return any(
-            process.name == SLICING
-            and procfs.variable(process.pid, FOLDER_VARIABLE) == bytes(self.folder.folder)
-            and set(procfs.status(process.pid).get("Uid", [])) == {str(os.geteuid())}
-            for process in procfs.everything()
-        )
+    def recall_share(self) -> None:
+        """Write a lost share again, from the names of the slicers of our own user that keep it."""
+        for process in procfs.everything() if self._share.read() is None else ():
+            percent = process.name.removeprefix(SLICING)
+            if (
+                process.name.startswith(SLICING)
+                and percent.isdecimal()
+                and procfs.variable(process.pid, FOLDER_VARIABLE) == bytes(self.folder.folder)
+                and set(procfs.status(process.pid).get("Uid", [])) == {str(os.geteuid())}
+            ):
+                with suppress(OSError):
+                    self._share.write(int(percent) / 100)
 
     def _ring(self, bell: Path, wake: bool) -> bool:
         try:

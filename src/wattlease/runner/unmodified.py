@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -40,9 +41,13 @@ def is_shell(pid: int) -> bool:
 
 
 class AwakeClock:
-    """Counted, not read from a clock, to leave out time spent frozen."""
+    """Counted, not read from a clock, to leave out time spent frozen.
 
-    def __init__(self) -> None:
+    Throttled time counts by the `share` that the program is left, so it has as much work's worth.
+    """
+
+    def __init__(self, share: Callable[[], float] = lambda: 1.0) -> None:
+        self._share = share
         self.slept_s = 0.0
 
     @property
@@ -50,8 +55,9 @@ class AwakeClock:
         return self.slept_s + time.process_time()
 
     def sleep(self, seconds: float = POLL_S) -> None:
+        began = time.monotonic()
         time.sleep(seconds)
-        self.slept_s += seconds
+        self.slept_s += min(seconds, (time.monotonic() - began) * self._share())
 
 
 class ProcessTree:

@@ -1,7 +1,6 @@
 """One event on two real nodes, with a pod for each way in which slices could kill one.
 
-The watts are simulated. The site's other servers run jobs of its own, whose slices fill the gaps
-between those of the nodes.
+The watts are simulated. The site's other servers run jobs of its own.
 """
 
 import os
@@ -43,8 +42,8 @@ HTTP = {"httpGet": {"port": 80}, "periodSeconds": 2}
 
 
 def work(seconds: float) -> str:
-    """It takes four times as long under slices."""
-    return f"for i in $(seq {round(5 * seconds)}); do sleep 0.2; done"
+    """It takes about four times as long in slices, which are much longer than its sleeps."""
+    return f"for i in $(seq {round(90 * seconds)}); do sleep 0.01; done"
 
 
 def sections(folder: Path) -> dict:

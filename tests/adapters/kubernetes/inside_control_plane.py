@@ -18,8 +18,6 @@ from wattlease.adapters.kubernetes.settings import kubernetes_settings
 from wattlease.kube.client import KubeApi, KubeRefusalError
 from wattlease.kube.objects import KubeObject, Pod
 from wattlease.kube.pods import GANG_KEYS, has_bare_deadline, objection
-from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import pattern_of
 
 SITE = replace(site_with({}), sections={"kubernetes": {"namespaces": {"batch": {}}}})
 SLEEP = "sleep 9999"
@@ -130,13 +128,12 @@ def test_a_new_pod_is_lent_the_time_to_start_in_slices(rig, least_run):
     )
     new = pod("trial", {"containers": containers, "initContainers": [sidecar]})
     new["metadata"]["annotations"] = {"wattlease/least-run": str(least_run)}
-    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
     made = msgspec.convert(create(new, "--dry-run=server"), Pod)
-    assert objection(made, pattern) is None
+    assert objection(made, least_run) is None
     assert made.metadata.annotations["wattlease/start-s"] == "90"
     assert made.spec.containers[1].liveness_probe.initial_delay_seconds == 60
     new["metadata"]["annotations"]["wattlease/start-s"] = "90"
-    assert "probe" in objection(msgspec.convert(create(new, "--dry-run=server"), Pod), pattern)
+    assert "probe" in objection(msgspec.convert(create(new, "--dry-run=server"), Pod), least_run)
 
 
 def test_while_the_gate_is_closed_no_edit_may_end_a_running_pods_slices(rig):
@@ -354,11 +351,11 @@ def test_a_new_pod_is_lent_the_time_to_answer_its_probes_unless_one_is_hasty(rig
         return msgspec.convert(create(new, "--dry-run=server"), Pod)
 
     rig.until(lambda: grace_of_a_new_pod(30)[1])
-    patient, hasty, pattern = made(3), made(2), pattern_of(JobSpec("w"))
+    patient, hasty = made(3), made(2)
     assert patient.metadata.annotations["wattlease/probe-s"] == "10"
     timeouts_s = [x.spec.containers[0].liveness_probe.timeout_seconds for x in (patient, hasty)]
     assert timeouts_s == [44, 10]
-    assert not objection(patient, pattern) and "probe" in objection(hasty, pattern)
+    assert not objection(patient, 0.25) and "probe" in objection(hasty, 0.25)
 
 
 def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):

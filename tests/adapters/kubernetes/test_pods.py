@@ -3,7 +3,6 @@
 from bisect import bisect
 
 import msgspec
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,12 +12,12 @@ from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Proces
 from wattlease.kube.logins import log_in
 from wattlease.kube.objects import Pod
 from wattlease.kube.pods import gang_of, objection
-from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.ports import SchedulerError
-from wattlease.model.slices import pattern_of
 from wattlease.runner.pods import _pod_cgroups
+from wattlease.runner.slicing import PERIOD_S
 
-USUAL = pattern_of(JobSpec("w"))
+USUAL = LEAST_RUN
 STARTED = "2027-01-01T00:00:00Z"
 PROBED = {
     "container": {"startupProbe": {"failureThreshold": 14, "timeoutSeconds": 8}},
@@ -101,7 +100,7 @@ def test_an_owners_pods_are_a_gang_unless_they_are_replicas_or_say_otherwise():
 
 
 @pytest.mark.parametrize("kind", ["livenessProbe", "readinessProbe", "startupProbe"])
-@pytest.mark.parametrize(("action", "least_s"), [("httpGet", 6), ("grpc", 6), ("exec", 6)])
+@pytest.mark.parametrize(("action", "least_s"), [("httpGet", 5), ("grpc", 5), ("exec", 5)])
 def test_a_probe_must_outlast_a_stall(kind, action, least_s):
     def probed(timeout_s, action=action):
         probe = {action: {}, "timeoutSeconds": timeout_s, "initialDelaySeconds": 124}
@@ -116,16 +115,14 @@ def test_a_probe_must_outlast_a_stall(kind, action, least_s):
 @pytest.mark.parametrize("least_run", [0.01, 0.25, 0.9])
 @pytest.mark.parametrize("needs_s", [1, 3, 10])
 def test_a_sliced_pod_gets_all_its_time_to_answer_a_probe(action, least_run, needs_s):
-    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
-
     def is_sliced(timeout_s, key="wattlease/probe-s"):
         container = {"readinessProbe": {action: {}, "timeoutSeconds": timeout_s}}
         needs = {key: str(needs_s), "wattlease/grace-s": "0"}
-        return objection(pod(container=container, annotations=needs), pattern) is None
+        return objection(pod(container=container, annotations=needs), least_run) is None
 
     shortest_s = bisect(range(10**5), False, key=is_sliced)
     assert shortest_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
-    assert running_s(shortest_s, pattern) >= 0.95 * needs_s
+    assert running_s(shortest_s, least_run) >= 0.95 * needs_s
     assert not is_sliced(shortest_s, key="unsaid")
 
 
@@ -154,37 +151,34 @@ def test_offers_allow_for_a_pod_that_is_only_capped(fields):
 @pytest.mark.parametrize("least_run", [0.01, 0.25, 1.0])
 @pytest.mark.parametrize("needs_s", [12, 90])
 def test_a_sliced_container_gets_its_time_to_start_before_its_last_try(kind, least_run, needs_s):
-    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
-
     def is_sliced(delay_s):
         probe = {"tcpSocket": {}, "initialDelaySeconds": delay_s, "periodSeconds": 5}
         needs = {"wattlease/start-s": str(needs_s), "wattlease/grace-s": "0"}
-        return objection(pod(container={kind: probe}, annotations=needs), pattern) is None
+        return objection(pod(container={kind: probe}, annotations=needs), least_run) is None
 
     third_try_s = bisect(range(10**5), False, key=is_sliced) + 2 * 5
     assert third_try_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
-    assert running_s(third_try_s, pattern) >= 0.95 * needs_s
+    assert running_s(third_try_s, least_run) >= 0.95 * needs_s
 
 
-def running_s(span_s, pattern):
+def running_s(span_s, least_run):
     """In a span that begins with a stall."""
-    position_s = np.arange(0, span_s, 0.005) + pattern.run_s
-    return 0.005 * np.sum(position_s % pattern.period_s < pattern.run_s)
+    run_s = least_run * PERIOD_S
+    periods, rest_s = divmod(span_s, PERIOD_S)
+    return periods * run_s + max(rest_s - (PERIOD_S - run_s), 0)
 
 
 @pytest.mark.parametrize("least_run", [0.01, 0.1, 0.25, 0.5, 1.0])
 @pytest.mark.parametrize("needs_s", [2, 7, 30, 600])
 def test_a_sliced_pod_gets_its_time_to_save_whenever_it_is_deleted(least_run, needs_s):
-    pattern = pattern_of(JobSpec("w", least_run=least_run, longest_stall_s=60))
-
     def is_sliced(grace_s):
         needs = {"wattlease/grace-s": str(needs_s)}
         spec = {"terminationGracePeriodSeconds": grace_s}
-        return objection(pod(annotations=needs, spec=spec), pattern) is None
+        return objection(pod(annotations=needs, spec=spec), least_run) is None
 
     shortest_s = bisect(range(10**5), False, lo=2, key=is_sliced)
     assert shortest_s <= int(needs_s / least_run) + 4  # What deploy/kubernetes/grace.yaml gives.
-    assert running_s(shortest_s, pattern) >= 0.95 * needs_s
+    assert running_s(shortest_s, least_run) >= 0.95 * needs_s
 
 
 @pytest.mark.parametrize(

@@ -11,13 +11,11 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from tests.adapters.slurm.daemons import RealSlurm
 from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
 from tests.ports import gang_ports
 from tests.runner import examples
-from tests.runner.harness import REPOSITORY, eventually, pause, scan, stop
+from tests.runner.harness import REPOSITORY, eventually, pause, scan, stop, throttle
 from tests.runner.sites import BASELINE_S, SCENARIO, command_line, wattlease
 from wattlease.adapters.common.seat import SeatNote
 from wattlease.adapters.slurm.commands import SlurmCommands
@@ -30,7 +28,6 @@ from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
 from wattlease.model.api import EventRequest
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import PERIOD_S, pattern_of
 from wattlease.model.views import EventView
 from wattlease.runner import procfs
 from wattlease_lab.backends.local.cluster import Options
@@ -47,7 +44,9 @@ CHECK_S = LIMIT_CHECK_S + 30
 
 
 def counter(name: str, to: int) -> str:
-    return f"for i in $(seq {to}); do echo {name} $i; sleep 0.1; done"
+    """Ten a second. Its sleeps are much shorter than a slice, so that slices slow it."""
+    rest = "for _ in 1 2 3 4 5 6 7 8 9; do sleep 0.01; done"
+    return f"for i in $(seq {to}); do echo {name} $i; {rest}; done"
 
 
 def growing(slurm: RealSlurm, job: str, word: str = "", for_s: float = 1) -> bool:
@@ -265,8 +264,8 @@ def test_a_job_that_is_cancelled_is_sliced_while_it_saves(yard):
     world.run()
     [view] = world.cluster.live
     runner = yard.runner("g1")
-    runner.launch(replace(yard.start(view.spec), pattern=pattern_of(view.spec)))
-    pause(runner)
+    runner.launch(yard.start(view.spec))
+    throttle(runner)
     began = time.monotonic()
     slurm.run("scancel", job)
     world.run(3)
@@ -689,12 +688,12 @@ def test_jobs_that_say_nothing_are_sliced_together_on_a_shared_node(yard):
     [view] = world.cluster.live
     assert world.sliced() == {"g1": jobs}
     runner = yard.runner("g1")
-    runner.launch(replace(yard.start(view.spec), pattern=pattern_of(view.spec)))
-    pause(runner)
+    runner.launch(yard.start(view.spec))
+    throttle(runner)
     before = [slurm.output(job).count("count") for job in jobs]
-    time.sleep(4 * PERIOD_S)
+    time.sleep(9)
     for job, count in zip(jobs, before, strict=True):
-        assert 0.1 < (slurm.output(job).count("count") - count) * 0.1 / (4 * PERIOD_S) < 0.5
+        assert 0.1 < (slurm.output(job).count("count") - count) * 0.1 / (9) < 0.5
     stop(runner)
     assert all(growing(slurm, job) for job in jobs)
 
@@ -786,7 +785,7 @@ def test_an_event_slices_an_mpi_job_which_gives_the_right_result(yard, tmp_path)
         eventually(lambda: len(ranks()) == 2)
         for node in expand(slurm.show(gang, "NodeList")):
             assert any(procfs.has_variable(pid, "SLURMD_NODENAME", node) for pid in ranks())
-        assert stopped_share(ranks(), 3 * PERIOD_S) > 0.5
+        assert stopped_share(ranks(), 7) > 0.5
         eventually(lambda: box.client.event("event").verdict != "pending", 60)
         assert box.client.event("event").verdict == "kept"
         eventually(lambda: not ranks(), 150)

@@ -1,9 +1,9 @@
-"""A job array on real Slurm, through the deepest slices. `test_sliced_array.py` runs this."""
+"""A job array on real Slurm, at a quarter of its speed. `test_sliced_array.py` runs this."""
 
 from tests.adapters.slurm.daemons import RealSlurm
 from tests.runner.harness import eventually, job_python
 from tests.runner.programs.hash_chain import link
-from tests.runner.slices import DEEPEST, Servers, workers
+from tests.runner.slices import Servers, workers
 from wattlease.model.jobs import JobSpec
 
 MESSAGE_TIMEOUT_S = 5
@@ -17,7 +17,7 @@ def test_each_task_is_sliced_and_gives_the_right_result(yard, tmp_path):
     eventually(lambda: all("begun" in slurm.output(f"{array}_{task}") for task in "12"))
     job_on = dict(map(str.split, slurm.run("squeue", "-h", "-o%N %A").splitlines()))
     for node, runner in zip("ab", servers.runners, strict=True):
-        runner.launch(yard.start(JobSpec("w", external=f"slurm:{job_on[node]}", **DEEPEST)))
+        runner.launch(yard.start(JobSpec("w", external=f"slurm:{job_on[node]}")))
     found = workers("hash_chain.py", yard.folder, 2, but="srun")
     servers.hold(found, 5 * MESSAGE_TIMEOUT_S)
     (yard.results / "stop").touch()

@@ -10,7 +10,7 @@ import time
 import psutil
 import pytest
 
-from tests.runner.harness import eventually, pause, scan
+from tests.runner.harness import eventually, pause, scan, throttle
 from wattlease.model.jobs import JobSpec, Tenants
 from wattlease.runner.brakes import SignalBrake
 from wattlease.runner.groups import Cgroup
@@ -130,7 +130,7 @@ def test_finding_no_process_is_an_error_and_no_pause(node, extern):
     assert eventually(lambda: not scan(node.runner).pausing) and node.stopped() == [task]
 
 
-def test_a_job_stays_sliced_between_its_steps_and_the_next_is_stopped_at_once(node):
+def test_a_job_stays_sliced_between_its_steps_and_the_next_is_sliced_too(node):
     first, searches = node.step(WORK), []
 
     class Watched(SlurmJob):
@@ -140,8 +140,10 @@ def test_a_job_stays_sliced_between_its_steps_and_the_next_is_stopped_at_once(no
 
     def after_a_search(*order):
         count = len(searches)
-        brake.hold(*order)
-        eventually(lambda: searches[count:] and not searches[-1])
+        edges = (False, True), order
+        eventually(
+            lambda: [brake.hold(*x) for x in edges] and searches[count:] and not searches[-1]
+        )
         time.sleep(0.1)
         return brake.hold(*order)
 
@@ -153,7 +155,14 @@ def test_a_job_stays_sliced_between_its_steps_and_the_next_is_stopped_at_once(no
     eventually(lambda: not group.members())
     assert after_a_search(True, True)
     second = node.step(WORK, step=1)
-    eventually(lambda: brake.hold(True, True) and node.stopped() == [second])
+
+    def a_period():
+        brake.hold(False, True)
+        in_hand = brake.hold(True, True)
+        time.sleep(0.05)
+        return in_hand and node.stopped() == [second]
+
+    eventually(a_period)
 
     brake.hold(False, False)
     node.end()
@@ -233,14 +242,14 @@ def test_a_shared_server_slices_only_the_tenants_that_it_was_last_told_of(node, 
     spared = node.step(WORK, node="shared")
     runner = yard.runner("shared")
     runner.launch(yard.start(JobSpec("w", external="slurm:@on-shared", tenants=Tenants((first,)))))
-    pause(runner)
+    throttle(runner)
     eventually(lambda: node.stopped() == [kept])
     assert runner.set_tenants(Tenants((second,), revision=2))
     assert runner.set_tenants(Tenants((first, second), revision=1))
 
     def stopped_within_a_period():
-        return {each for _ in range(50) for each in time.sleep(0.05) or node.stopped()}
+        return {each for _ in range(50) for each in time.sleep(0.02) or node.stopped()}
 
     eventually(lambda: stopped_within_a_period() == {spared})
-    runner.resume()
+    throttle(runner, 1)
     assert eventually(lambda: not node.stopped())

@@ -21,7 +21,7 @@ def test_an_owner_gets_no_deeper_slices_than_the_site_has_allowed_time_to_save_f
     assert specs(world)["g1",].least_run is None
 
 
-def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights():
+def test_jobs_that_share_a_server_have_the_gentlest_share_and_both_weights():
     world = World(default={"least_run": 0.1})
     world.slurm.add(1, "g1", "g2", comment="wattlease:least_run=0.1,workload=infer")
     world.slurm.add(2, "g2", "g5", comment="wattlease:least_run=0.5,longest_stall_s=1")
@@ -30,7 +30,7 @@ def test_jobs_that_share_a_server_have_the_gentlest_pattern_and_both_weights():
     *tied, alone = (specs(world)[name,] for name in ("g1", "g2", "g5", "g3"))
     for spec in tied:
         assert (spec.pause, spec.external, spec.tenants.in_gang) == ("slice", "slurm:@1", True)
-        assert (spec.least_run, spec.longest_stall_s) == (0.5, 1)
+        assert spec.least_run == 0.5
     assert [(x.weight, x.workload) for x in tied] == [(1, "infer"), (2, "train"), (1, "train")]
     assert (alone.external, alone.least_run) == ("slurm:3", 0.1)
 
@@ -129,7 +129,7 @@ def test_the_end_of_one_tenant_thaws_no_other_in_an_event_and_all_are_lent_time(
         ({}, "slice"),
         ({"comment": "wattlease:least_run=0.1"}, "slice"),
         ({"comment": "wattlease:least_run=0.6"}, "never"),
-        ({"comment": "wattlease:longest_stall_s=0.5"}, "never"),
+        ({"comment": "wattlease:longest_stall_s=0.5"}, "slice"),
         ({"comment": "wattlease:pause=freeze"}, "slice"),
         ({"exclusive": False}, "never"),
     ],

@@ -21,6 +21,7 @@ class Rule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     pause: ExternalPause | None = None
     least_run: Annotated[float, Meta(ge=0.01, le=1)] | None = None
     longest_stall_s: Annotated[float, Meta(ge=0.1, le=3600)] | None = None
+    """Always met, since the throttle holds no job still for as long as the least of these."""
     least_speed: Annotated[float, Meta(gt=0, le=1)] | None = None
 
     def under(self, other: "Rule") -> "Rule":

@@ -14,9 +14,10 @@ from msgspec.structs import replace
 from wattlease.adapters.common.lockstep import locksteps
 from wattlease.adapters.common.rules import Rule, WorkloadChooser, highest_floor, within_bounds
 from wattlease.control import ramp_limit
+from wattlease.devices import settings as devices
 from wattlease.model.jobs import SHARED, JobSpec, Tenants
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 
 SHARE_STEPS = 20
 """An unsliced share is rounded up to a twentieth, so that small changes stay out of the log."""
@@ -47,6 +48,7 @@ class Tenant(NamedTuple):
     sliceable: bool
     full_speed: bool = False
     team: str = ""
+    may_use_gpus: bool = True
 
 
 Naming = Callable[[list[Tenant], list[Tenant]], Tenants]
@@ -54,8 +56,9 @@ Naming = Callable[[list[Tenant], list[Tenant]], Tenants]
 
 
 def pulses_w(site: Site) -> dict[str, float]:
-    """By server: how far a slice raises its power."""
+    """By server: how far a slice raises its power. One with GPUs is never sliced."""
     by_type = {kind.name: kind.min_cap_w - kind.idle_w for kind in site.server_types}
+    by_type |= {x: 0.0 for x, own in devices.read(site.sections).types.items() if own.gpus}
     return {server.name: by_type[server.type] for server in site.servers}
 
 
@@ -70,7 +73,7 @@ class SharedServers:
     def parts(self, tenants: list[Tenant], kept: Mapping[str, JobSpec]) -> list[JobPart]:
         """One for each server of these tenants, who are given oldest first.
 
-        A promise may count on the servers in `kept`, so they keep their unit and pattern. A new
+        A promise may count on the servers in `kept`, so they keep their unit and terms. A new
         tenant then costs no more than its own share, left unsliced, which is what it was granted.
         """
         tenants_on: dict[str, list[Tenant]] = defaultdict(list)
@@ -112,7 +115,7 @@ class SharedServers:
         for server, tenant in able:
             spec = terms[server]
             unit = not (spec.tenants and spec.tenants.in_gang), spec.external or ""
-            gives[unit] += tenant.shares[server] * self._pulse_w[server] if sliced else 1
+            gives[unit] += tenant.shares[server] * (self._pulse_w[server] or 1) if sliced else 1
         # Of equals, the one that has the oldest rank if it is being sliced, or else the first name.
         units = list(gives) if sliced else sorted(gives)
         return max(units, key=gives.__getitem__)[1] if units else None
@@ -142,6 +145,10 @@ class SharedServers:
             spec = JobSpec("", external=external, tenants=Tenants(in_gang=len(servers) > 1))
             rules = {x.rule for at in servers for x in tenants_on[at] if x.gang not in whole}
             terms.update(dict.fromkeys(servers, _gentlest(spec, rules, self._fits(servers))))
+        for server, here in tenants_on.items():
+            # Locked clocks cannot spare one tenant's GPUs.
+            if not self._pulse_w[server] and any(x.may_use_gpus and x.gang in whole for x in here):
+                terms[server] = _gentlest(terms[server], set(), False)
         terms.update(kept)
         for server, here in tenants_on.items():
             if any(tenant.full_speed for tenant in here):
@@ -204,21 +211,12 @@ def _teams(server: str, here: list[Tenant]) -> tuple[str, ...]:
 
 
 def _gentlest(spec: JobSpec, rules: set[Rule], fits: bool) -> JobSpec:
-    """With slices that all these rules allow. With no rule, there is nothing to slice."""
+    """With a share that all these rules allow. With no rule, there is nothing to throttle."""
     if not (rules and fits):
-        return replace(spec, pause="never", least_run=None, longest_stall_s=None)
+        return replace(spec, pause="never", least_run=None)
     least_run = max(rule.least_run or LEAST_RUN for rule in rules)
-    stall_s = min(rule.longest_stall_s or LONGEST_STALL_S for rule in rules)
-    return replace(
-        spec,
-        least_run=None if least_run == LEAST_RUN else least_run,
-        longest_stall_s=None if stall_s == LONGEST_STALL_S else stall_s,
-    )
+    return replace(spec, least_run=None if least_run == LEAST_RUN else least_run)
 
 
 def _bears(rule: Rule, spec: JobSpec) -> bool:
-    return (
-        spec.pause == "slice"
-        and (rule.least_run or LEAST_RUN) <= (spec.least_run or LEAST_RUN)
-        and (rule.longest_stall_s or LONGEST_STALL_S) >= (spec.longest_stall_s or LONGEST_STALL_S)
-    )
+    return spec.pause == "slice" and (rule.least_run or LEAST_RUN) <= (spec.least_run or LEAST_RUN)

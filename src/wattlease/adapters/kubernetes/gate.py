@@ -17,8 +17,8 @@ from wattlease.adapters.kubernetes.settings import HOME, KubernetesSettings
 from wattlease.kube.client import KubeApi, KubeRefusalError, Mirror
 from wattlease.kube.objects import ConfigMap, KubeObject, Pod, SchedulingGate
 from wattlease.model.api import Occupied
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.ports import SchedulerError
-from wattlease.model.slices import LEAST_RUN
 
 GATE = SchedulingGate("wattlease/power")
 SWITCH = f"/api/v1/namespaces/{HOME}/configmaps/gate"

@@ -12,8 +12,8 @@ from wattlease.adapters.kubernetes.tenants import PodFacts, Processors
 from wattlease.control.ramp_limit import largest_pulse_w
 from wattlease.kube.objects import KubeNode, NodeRequirement, NodeTerm, Pod
 from wattlease.model.api import ReserveStart
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 
 LEAST_SHARE = 0.001
 NAME_FIELD = "metadata.name"
@@ -155,6 +155,5 @@ class StartQuestions:
                 yield share * span_w, workload, share
 
 
-def _gentleness(rules: set[Rule]) -> tuple[float, float]:
-    least_run = max(rule.least_run or LEAST_RUN for rule in rules)
-    return least_run, min(rule.longest_stall_s or LONGEST_STALL_S for rule in rules)
+def _gentleness(rules: set[Rule]) -> float:
+    return max(rule.least_run or LEAST_RUN for rule in rules)

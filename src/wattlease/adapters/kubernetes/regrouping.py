@@ -1,7 +1,7 @@
 """Which nodes may be registered again while a promise stands.
 
-A node's unit and pattern change only with a new registration, and it gives nothing by slices until
-it has been measured again. So each keeps what it has, unless the leader can do without it.
+A node's unit and `least_run` change only with a new registration, and it is not throttled between
+the two. So each keeps what it has, unless the leader can do without it.
 """
 
 from collections import defaultdict
@@ -13,8 +13,8 @@ from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.common.sharing import JobPart
 from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import pattern_of
 
 REGROUP_S = 5.0
 """How often it is looked into. It takes as long as the rest of a pass."""
@@ -40,7 +40,7 @@ class Regrouping:
     ) -> set[str]:
         """The nodes that may now become what they would be with no promise, a unit at a time.
 
-        Unless a promise `is_near`, there is time to measure them before it could fall due.
+        Unless a promise `is_near`, there is time for that before it could fall due.
         """
         self._looked_at = now
         old = {server: part.spec for part in registered for server in part.servers}
@@ -66,9 +66,9 @@ class Regrouping:
         return released
 
     def _gives(self, spec: JobSpec) -> float:
-        """The share of its draw that slices take. One that gives up its caps too ranks below 0."""
-        if spec.tenants and (pattern := pattern_of(spec, ratings=self._site.ratings)):
-            return (1 - spec.tenants.unsliced_share) * (1 - pattern.duty)
+        """The share of its draw that the throttle takes. One with no caps either ranks below 0."""
+        if spec.tenants and spec.pause == "slice":
+            return (1 - spec.tenants.unsliced_share) * (1 - (spec.least_run or LEAST_RUN))
         return -float(spec.full_speed)
 
     def _can_be_spared(self, changes: list[NodeChange]) -> bool:

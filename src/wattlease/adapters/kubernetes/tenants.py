@@ -15,9 +15,9 @@ from wattlease.adapters.kubernetes.settings import KubernetesSettings, read_anno
 from wattlease.kube import pods
 from wattlease.kube.objects import Pod, quantity
 from wattlease.model.api import GRANT_LIFE_S
-from wattlease.model.jobs import JobSpec, Tenants
+from wattlease.model.jobs import Tenants
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import pattern_of
 
 CPUS_PART = 0.2
 """Of a GPU server's draw above idle."""
@@ -115,10 +115,9 @@ class PodReader:
             wish = Rule()
             self._log("annotations_ignored", pod=pod.metadata.name, why=str(error))
         rule = rule.under_owners(wish, self._settings.max_annotation_weight)
-        spec = JobSpec("", least_run=rule.least_run, longest_stall_s=rule.longest_stall_s)
-        pattern = pattern_of(spec, ratings=self._site.ratings)
-        grace_s = self._settings.kubelet_grace_s
-        return rule, pods.objection(pod, pattern, grace_s) if pattern else None
+        return rule, pods.objection(
+            pod, rule.least_run or LEAST_RUN, self._settings.kubelet_grace_s
+        )
 
 
 class NodeTenants:
@@ -172,7 +171,7 @@ class NodeTenants:
             team = "" if facts.system else facts.pod.metadata.namespace
             was_granted = facts.opted_in and gang not in self._from_before
             full_speed = gang in hurried and (was_granted or node not in kept or node in freed)
-            terms = facts.rule, weight, sliceable, full_speed, team
+            terms = facts.rule, weight, sliceable, full_speed, team, facts.most.gpus > 0
             tenants.append(Tenant(uid, gang, shares, *terms))
         return self._shared.parts(tenants, {x: spec for x, spec in sliced.items() if x in kept})
 

@@ -71,7 +71,7 @@ class SlurmParts:
                 terms = rule, rule.weight or 1.0, sliceable, spared, team
                 tenants.append(Tenant(job.id, job.whole, shares, *terms))
             else:
-                # Slices do not wake it, and to register it anew would lose its measured stop.
+                # The throttle does not wake a suspended job, so that keeps its registration.
                 sliceable |= job.id in sliced and self._rules.pause(job) != "never" and not spared
                 yield from self._own_parts(job, nodes, sliceable, spared, team)
         yield from self._shared.parts(tenants, kept_on)
@@ -82,7 +82,7 @@ class SlurmParts:
         for server_type, servers in cut_into_parts(nodes, self._site):
             if spec := self._rules.spec(job, server_type, len(servers)):
                 if not sliceable:
-                    spec = replace(spec, pause="never", least_run=None, longest_stall_s=None)
+                    spec = replace(spec, pause="never", least_run=None)
                 yield JobPart(servers, replace(spec, full_speed=spared), (team,) if team else ())
 
 

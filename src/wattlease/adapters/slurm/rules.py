@@ -23,8 +23,8 @@ from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
 _COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
@@ -35,17 +35,17 @@ KEPT_RULES = 4096
 class Pausing(NamedTuple):
     pause: ExternalPause
     least_run: float | None = None
-    longest_stall_s: float | None = None
 
     @classmethod
     def of(cls, spec: JobSpec) -> "Pausing":
-        return cls(cast(ExternalPause, spec.pause), spec.least_run, spec.longest_stall_s)
+        return cls(cast(ExternalPause, spec.pause), spec.least_run)
 
     @property
     def running_share(self) -> float:
-        """Of the time for which a job is paused."""
-        pattern = pattern_of(JobSpec("", **self._asdict()))
-        return pattern.duty if pattern else float(self.pause == "never")
+        """The least that a job is left of its speed."""
+        return (
+            self.least_run or LEAST_RUN if self.pause == "slice" else float(self.pause == "never")
+        )
 
 
 class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -103,7 +103,6 @@ class JobRules:
             pause=pause,
             external=PREFIX + job.id,
             least_run=rule.least_run if pause == "slice" else None,
-            longest_stall_s=rule.longest_stall_s if pause == "slice" else None,
             least_speed=rule.least_speed,
         )
 
@@ -142,7 +141,7 @@ class JobRules:
             floors = [own.least_speed or 0.0, speeds.get(job.handle, inf)]
             floors += [registered[job.id].least_speed or 0.0] if job.id in registered else []
             self._counted_speed[job.handle] = min(floors)
-            terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run, own.longest_stall_s)]
+            terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run)]
             terms += [before[job.handle]] if job.handle in before else []
             terms += [Pausing.of(registered[job.id])] if job.id in registered else []
             if (most := min(terms, key=lambda each: each.running_share)).pause != "never":
@@ -150,11 +149,7 @@ class JobRules:
 
     def _takes_slices(self, job: QueueEntry) -> bool:
         """Those of a job that says nothing, or deeper ones."""
-        rule = self.rule(job)
-        gentler = (rule.least_run or 0) > LEAST_RUN or (
-            rule.longest_stall_s or inf
-        ) < LONGEST_STALL_S
-        return self.pause(job) != "never" and not gentler
+        return self.pause(job) != "never" and (self.rule(job).least_run or 0) <= LEAST_RUN
 
     def complaint(self, job: QueueEntry) -> str | None:
         """Why the job's comment is ignored."""

@@ -8,7 +8,7 @@ from typing import cast
 from wattlease.agent.core import Ports
 from wattlease.daemons.agent import Agents
 from wattlease.daemons.guard import Guards
-from wattlease.model.ports import Runner
+from wattlease.model.ports import Runner, Throttle
 from wattlease.runner.settings import job_settings
 from wattlease.security.keys import Keyring
 from wattlease.shards.shipper import StoreShipper, StoreTransfer
@@ -77,14 +77,15 @@ class Pack(ABC):
     def _name(self, server: int) -> str:
         return self._site.servers[server].name
 
-    def _open(self, server: int) -> tuple[PlantServer, Runner]:
+    def _open(self, server: int) -> tuple[PlantServer, Runner, Throttle]:
         name = self._name(server)
         files = DiskFiles(self._blueprint.folders.disk(name))
         hardware = PlantServer(self._board, server, clock.now, self._rng, files)
         if not self._blueprint.real_jobs:
-            return hardware, hardware
+            return hardware, hardware, hardware
         folder, settings = jobs_folder(self._blueprint, name), job_settings(self._site.sections)
-        return hardware, MirroredRunner(folder, name, settings, hardware)
+        runner = MirroredRunner(folder, name, settings, hardware)
+        return hardware, runner, runner.throttle
 
     @abstractmethod
     def _start(self, server: int) -> None: ...
@@ -99,8 +100,8 @@ class GuardPack(Pack):
         self._guards = Guards(self._loop, self._site)
 
     def _start(self, server: int) -> None:
-        hardware, runner = self._open(server)
-        self._guards.add(self._name(server), hardware, runner, hardware)
+        hardware, runner, throttle = self._open(server)
+        self._guards.add(self._name(server), hardware, runner, hardware, throttle)
 
     def _end(self, server: int) -> None:
         self._guards.remove(self._name(server))
@@ -125,7 +126,7 @@ class AgentPack(Pack):
             (self._agents.freeze if frozen else self._agents.thaw)(self._name(server))
 
     def _start(self, server: int) -> None:
-        hardware, runner = self._open(server)
+        hardware, runner, throttle = self._open(server)
         courier = self._courier
         self._shippers[server] = (
             CarriedShipper(courier, server) if courier else self._shipper(server)
@@ -141,7 +142,7 @@ class AgentPack(Pack):
             hardware.boot,
             cap_note=hardware,
             limit_note=hardware,
-            throttle=hardware,
+            throttle=throttle,
         )
         host, port = self._blueprint.agent_address(server)
         self._agents.add(self._keys(server), ports, host, None, port, self._renew_at(server))

@@ -7,10 +7,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from wattlease.model.jobs import StopReason
-from wattlease.model.ports import Rank
+from wattlease.model.ports import Rank, Throttle
 from wattlease.model.tasks import Start
+from wattlease.runner.instance import RankInMemory
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings, job_settings
+from wattlease.runner.throttle import ServerThrottle
 from wattlease_lab.backends.local.blueprint import Blueprint
 from wattlease_lab.plant.server import PlantServer
 
@@ -28,6 +30,8 @@ class MirroredRunner(ProcessRunner):
     def __init__(self, folder: Path, name: str, settings: JobSettings, twin: PlantServer) -> None:
         super().__init__(folder, name, replace(settings, trust_clock=True))  # One clock for all.
         self._twin = twin
+        real = ServerThrottle(RankInMemory(self._memory, name, self._calendar))
+        self.throttle = MirroredThrottle(real, twin)
 
     def scan(self) -> Rank | None:
         rank = super().scan()
@@ -57,6 +61,26 @@ class MirroredRunner(ProcessRunner):
     def stop(self, why: StopReason) -> None:
         self._twin.stop(why)
         super().stop(why)
+
+
+class MirroredThrottle:
+    """Throttles the real processes, and the simulated rank along with them."""
+
+    def __init__(self, real: Throttle, twin: Throttle) -> None:
+        self._real, self._twin = real, twin
+
+    def set_share(self, share: float) -> None:
+        self._real.set_share(share)
+        self._twin.set_share(share)
+
+    def share(self) -> float:
+        return self._twin.share()
+
+    def is_ready(self) -> bool:
+        return self._real.is_ready()
+
+    def pulses(self) -> bool:
+        return self._real.pulses()
 
 
 def stop_real_jobs(blueprint: Blueprint, servers: Iterable[int]) -> None:

@@ -1,4 +1,4 @@
-"""Unmodified programs through the deepest slices, while their real agents die and hang."""
+"""Unmodified programs at a quarter of their speed, while their real daemons die and hang."""
 
 import re
 import shlex
@@ -20,6 +20,7 @@ pytestmark = pytest.mark.full
 TIMEOUT_S = examples.COLLECTIVE_TIMEOUT_S
 HEARTBEAT_S = 5
 """torchrun's. It takes a node for dead once it has missed three."""
+ALONE = "--nproc-per-node=2", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"
 
 
 def ddp(yard, steps=10**9, stop_file="stop"):
@@ -43,14 +44,15 @@ def train(yard, servers, command, hold_s):
     before = steps(first)
     servers.hold(workers("plain_ddp.py", yard.folder, 2), hold_s)
     assert steps(first) > before
+    assert ends_as_undisturbed_ddp(yard, servers.runners, spec)
+
+
+def ends_as_undisturbed_ddp(yard, runners, spec):
     (yard.results / "stop").touch()
-    assert [exit_code(runner) for runner in servers.runners] == [0, 0], first.log(1)
-    alone = "--nproc-per-node=2", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"
-    command = *torchrun(), *alone, *ddp(yard, steps(first), "never")
+    assert {exit_code(runner) for runner in runners} == {0}, runners[0].log(1)
+    command = *torchrun(), *ALONE, *ddp(yard, steps(runners[0]), "never")
     undisturbed = subprocess.check_output(command, env=spec.env, cwd=Path("/"), text=True)
-    assert {examples.weights(each.log(1)) for each in servers.runners} == {
-        examples.weights(undisturbed)
-    }
+    return {examples.weights(each.log(1)) for each in runners} == {examples.weights(undisturbed)}
 
 
 def test_ddp_with_a_short_timeout_ends_with_the_same_weights(yard, tmp_path):
@@ -66,21 +68,27 @@ def test_torchrun_misses_no_heartbeats_and_ends_with_the_same_weights(yard, tmp_
     train(yard, servers, ("sh", "-c", script), 9 * HEARTBEAT_S)
 
 
-def test_lammps_on_mpi_ends_bit_for_bit_the_same(yard, tmp_path):
-    servers = Servers(yard, tmp_path, "a", cgroups=False)
+@pytest.mark.parametrize("cgroups", [True, False], ids=["quota", "signals"])
+def test_lammps_on_mpi_ends_bit_for_bit_the_same(yard, tmp_path, cgroups):
+    servers = Servers(yard, tmp_path, "a", cgroups)
     [runner] = servers.runners
-    servers.launch(replace(examples.lammps(yard, "sliced.dump", 10**9), checkpoint="none"))
+    servers.launch(replace(examples.lammps(yard, "held.dump", 10**9), checkpoint="none"))
     eventually(lambda: "on 2 procs" in runner.log(1))
     servers.hold(workers("lmp", yard.folder, 2), 20)
+    assert ends_as_undisturbed_lammps(yard, runner)
+
+
+def ends_as_undisturbed_lammps(yard, runner):
     work = yard.folder / "a/jobs/ranks/1-1/work"
     (work / "stop").touch()
     assert exit_code(runner) == 0
     done = int(re.findall(r"^ *(\d+) .*\nLoop time", runner.log(1), re.MULTILINE)[-1])
     # From a restart file that is at the last step, the same command only writes the result.
-    shutil.copy(work / "melt.restart", tmp_path)
-    finish = examples.lammps(yard, "sliced.dump", done)
+    (again := yard.folder / "again").mkdir()
+    shutil.copy(work / "melt.restart", again)
+    finish = examples.lammps(yard, "held.dump", done)
     as_root = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
     env = {"PATH": "/usr/bin:/bin"} | finish.env | as_root
-    said = subprocess.check_output(finish.command, cwd=tmp_path, env=env, text=True)
+    said = subprocess.check_output(finish.command, cwd=again, env=env, text=True)
     assert "Loop time" not in said
-    assert (yard.results / "sliced.dump").read_bytes() == examples.undisturbed_lammps(yard, done)
+    return (yard.results / "held.dump").read_bytes() == examples.undisturbed_lammps(yard, done)
