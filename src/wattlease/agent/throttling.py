@@ -121,7 +121,7 @@ class Throttler:
     def lower(self, level_w: float, loosest_cap_w: float, now: LeaseTime) -> None:
         """`loosest_cap_w` is the highest cap that may still be in force."""
         kind, share = self._kind, self._share_of(level_w)
-        if level_w <= self.floor_w + 1:
+        if level_w <= self.floor_w + 1 and lever.may_dip(self._least):
             to_come = (kind.min_cap_w - kind.idle_w) / max(loosest_cap_w - kind.idle_w, 1.0)
             share = max(share * min(max(to_come, self._dip_factor), 1.0), lever.LEAST_SHARE)
         self._before_w = loosest_cap_w

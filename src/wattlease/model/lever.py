@@ -18,6 +18,8 @@ from wattlease.model.timing import Ratings
 
 LEAST_RUN = 0.25
 """The least share for a job that says nothing: limits on progress stretch, as heartbeats do not."""
+STATED_MARGIN = 1.005
+"""A job that states its own least share gets this much of it, since hardware rounds a share."""
 LEAST_SHARE = 0.1
 """No throttle goes lower. A frozen job has this one too, since queued work can outlast a stop."""
 THROTTLE_SLOWDOWN = 1.05
@@ -52,7 +54,16 @@ def least_share(spec: JobSpec) -> float:
     """The deepest throttle that a job allows. 1 allows none."""
     if spec.pause == "never" or spec.full_speed:
         return 1.0
-    return max(spec.least_run or LEAST_RUN, LEAST_SHARE) if spec.pause == "slice" else LEAST_SHARE
+    if spec.pause != "slice":
+        return LEAST_SHARE
+    if spec.least_run is None:
+        return LEAST_RUN
+    return min(max(spec.least_run * STATED_MARGIN, LEAST_SHARE), 1.0)
+
+
+def may_dip(least_share: Any) -> Any:
+    """Only a job that states no least share does. It still runs for a fifth of any 20 s."""
+    return least_share == LEAST_RUN
 
 
 def floor_w(kind: ServerType, share: float) -> float:

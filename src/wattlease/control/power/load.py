@@ -8,7 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.groups import Groups
-from wattlease.control.servers.draw_models import floors_w
+from wattlease.control.servers.draw_models import dips, floors_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.traits import Traits, traits_of
@@ -184,7 +184,8 @@ class Load:
             new[name][tied] = False
         pulses = snapshot.flags[at] & PULSES != 0
         new["least_share"][at[pulses & ~new["may_pulse"][at]]] = new["least_share"][tied] = 1
-        return Load(units, replace(draws, floor_w=floors_w(inventory, new["least_share"])), **new)
+        floor_w, dip = floors_w(inventory, new["least_share"]), dips(inventory, new["least_share"])
+        return Load(units, replace(draws, floor_w=floor_w, dip=dip), **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":
         """The worst that another scheduler could do unasked: unknown jobs on every server."""

@@ -7,7 +7,7 @@ import numpy as np
 
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
-from wattlease.control.servers.draw_models import declared_swing, floors_w
+from wattlease.control.servers.draw_models import declared_swing, dips, floors_w
 from wattlease.control.servers.inventory import Inventory
 from wattlease.model.leases import NO_THROTTLE
 from wattlease.model.spoken import watts
@@ -45,8 +45,8 @@ def under_control(agenda: Agenda) -> Agenda:
         declared_swing(snapshot.profiles, allocations), (seen.low_w, seen.high_w)
     )
     low_w, high_w = np.where(freed, (low_w, high_w), (draws.low_w, draws.high_w))
-    floor_w = floors_w(inventory, allocations.least_share)
-    draws = replace(draws, low_w=low_w, high_w=high_w, floor_w=floor_w)
+    floor_w, dip = (of(inventory, allocations.least_share) for of in (floors_w, dips))
+    draws = replace(draws, low_w=low_w, high_w=high_w, floor_w=floor_w, dip=dip)
     view = replace(snapshot, inventory=inventory, allocations=allocations, units=units, draws=draws)
     kept_on = agenda.floor_cache.kept_on
     kept_on = None if kept_on is None else (kept_on & ~shadow) | allocations.drained
@@ -59,6 +59,6 @@ def once_measured(agenda: Agenda) -> Agenda:
     inventory, draws = snapshot.inventory.with_throttles_as_rated(), snapshot.draws
     gives = snapshot.inventory.untried & (snapshot.flags & NO_THROTTLE == 0) & ~draws.blind
     left = np.where(gives, snapshot.allocations.unsliced_share, draws.left)
-    draws = replace(draws, left=left, dip=inventory.dip)
+    draws = replace(draws, left=left, dip=dips(inventory, snapshot.allocations.least_share))
     view = replace(snapshot, inventory=inventory, draws=draws)
     return agenda.under(replace(agenda.floor_cache, snapshot=view))

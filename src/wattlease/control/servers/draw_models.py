@@ -22,6 +22,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.units import Units
 from wattlease.model import leases
 from wattlease.model.leases import Phase
+from wattlease.model.lever import may_dip
 from wattlease.model.timing import LeaseTime
 
 AT_REST = 0.05
@@ -162,6 +163,10 @@ class ServerConditions(NamedTuple):
         )
 
 
+def dips(inventory: Inventory, least_share: Floats) -> Floats:
+    return select(may_dip(least_share), inventory.dip, 1.0)
+
+
 def floors_w(inventory: Inventory, least_share: Floats) -> Floats:
     """`lever.floor_w` for every server."""
     span_w = inventory.knee_w - inventory.idle_w
@@ -190,7 +195,7 @@ class DrawModels:
             floors_w(inventory, allocations.least_share),
             np.maximum(left, conditions.unthrottled),
             inventory.throttle_lag_s,
-            inventory.dip,
+            dips(inventory, allocations.least_share),
         )
         """For bounds: no job wants less than it is declared to, and no untried throttle works."""
         left = np.maximum(inventory.throttle_left * ~inventory.untried, conditions.unthrottled)
