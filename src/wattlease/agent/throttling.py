@@ -209,9 +209,10 @@ class Throttler:
             return
         share = self._asked + self._pace * elapsed_s
         self._command(self._goal if share > self._goal - 1e-6 else share)
-        if self._asked == self._goal:
+        if self._asked == self._goal or self._slope_ends_at > -inf:
             # No meter can tell an ignored loosening from a job that wants no more.
-            self._command(self._goal)
+            self._command(self._asked)
+        if self._asked == self._goal:
             self._slope_ends_at = -inf
             self._await_check(now)
             self.timer.await_end(self._ratings, now)

@@ -18,7 +18,7 @@ import numpy as np
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import freeze
 from wattlease.control.ramp.claims import TIMED_SHARES, Course
-from wattlease.model.lever import SLOPE_S
+from wattlease.model.lever import SLOPE_S, SLOPE_STEPS
 from wattlease.model.timing import LeaseTime
 
 SLOTS = 40
@@ -37,6 +37,10 @@ class Settling(NamedTuple):
     step_s: float
     cap_s: float
     slope_s: float = SLOPE_S
+
+    @property
+    def longest_s(self) -> float:
+        return max(self.cap_s, self.slope_s * (1 - 1 / SLOPE_STEPS) + self.step_s, self.slope_s)
 
 
 class Forecast:
@@ -74,7 +78,7 @@ class Forecast:
 
     def assume_spent(self, most_w: float, until: LeaseTime, late_s: float) -> None:
         """Book what may still land of rises that filled every window, and were ordered by then."""
-        landed_at = until + max(self.settling) + late_s * (np.arange(CASES) != USUAL)
+        landed_at = until + self.settling.longest_s + late_s * (np.arange(CASES) != USUAL)
         last = np.ceil(landed_at / self._slot_s)[:, None] - self._slot + SLOTS
         spent_w = np.clip(last - np.arange(last.max()), 0, SLOTS) * (most_w / SLOTS)
         booked_w = widened(self.booked_w, spent_w.shape[1])[:, : spent_w.shape[1]]
@@ -108,7 +112,7 @@ def landing_w(by_course_w: Floats, shares: Floats) -> Floats:
 @lru_cache(maxsize=256)
 def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     """`Forecast.shares` for a rise that begins within `late` slots from now. All are in slots."""
-    ends = np.arange(late + max(step, slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
+    ends = np.arange(late + max(step + slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
     # How long before each window opens the rise began, if it began as late as it may.
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
@@ -118,6 +122,9 @@ def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     timed = {x: np.ceil(np.array((own, *TIMED_SPEEDS)) * cap) for x, own in TIMED_SHARES.items()}
     for course, by_case in (timed | {Course.SLOPE: np.full(CASES, slope)}).items():
         slots = by_case[:, None]
-        inside = np.minimum(np.minimum(ends, slots - begun), np.minimum(slots, SLOTS)).clip(0)
+        # A throttle that is slower than a slope's steps trails behind them.
+        trails = max(step - slope // SLOPE_STEPS, 0) * (course == Course.SLOPE)
+        inside = np.minimum(np.minimum(ends, slots + trails - begun), np.minimum(slots, SLOTS))
+        inside = inside.clip(0)
         shares[course] = np.where(slots > 0, inside / slots.clip(1), begun <= 0)
     return freeze(shares)

@@ -156,7 +156,8 @@ class EnvelopeOracle:
         return snapshot.inventory.peak_w * unseen
 
     def _failing(self) -> Mask:
-        return self._plant.stuck() | (self._plant.ignored_caps() > 0)
+        plant = self._plant
+        return plant.stuck() | (plant.ignored_caps() > 0) | (plant.ignored_throttles() > 0)
 
     def _just_ended_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job may end at the top of a swing, which nothing covers once it is gone."""
