@@ -82,7 +82,7 @@ class Outlook:
         risks = [CapRisk(scopes, extra_w, chance)]
         if moving and moving.by_throttle_w.any():
             extra_w, chance = np.zeros((2, len(level_w)), np.float32)
-            extra_w[moving.servers], chance[moving.servers] = moving.throttle_risk(at)
+            extra_w[moving.servers], chance[moving.servers] = moving.throttle_risk(at, took_w)
             risks.append(CapRisk(scopes, extra_w, chance))
         level_w += sum(risk.expected_w for risk in risks)
         return Prospect(ScopeSums(scopes, freeze(level_w)), tuple(risks))
@@ -133,10 +133,14 @@ class _Moving:
         lapsing_w = excess(took_w - self._leaseless_w) * (1 - cap_left(ratings, lapsed_s))
         return took_w - lapsing_w, worst_w, failed_cap_chance(ratings, lapsed_s) * (lapsing_w > 0)
 
-    def throttle_risk(self, at: LeaseTime) -> tuple[Floats, Floats]:
+    def throttle_risk(self, at: LeaseTime, took_w: Floats) -> tuple[Floats, Floats]:
         """What it would add if its throttle had been ignored, and the chance of that."""
         elapsed_s, draws = at - self._changed_at, self._draws
-        extra_w = self.by_throttle_w * (1 - self._unthrottled(elapsed_s)) * ~draws.still
+        # With no throttle, it draws what it did until its cap comes down to that.
+        was_w = self._top_w + self.by_throttle_w + self._by_cap_w
+        ignored_w = np.minimum(was_w, self._envelope.changes.falling_cap_w(self.servers, at))
+        extra_w = self.by_throttle_w * (1 - self._unthrottled(elapsed_s))
+        extra_w = np.maximum(extra_w, ignored_w - took_w) * (self.by_throttle_w > 0) * ~draws.still
         return extra_w, failed_throttle_chance(self._ratings, elapsed_s - draws.lag_s)
 
     def late_w(self) -> Floats:

@@ -4,12 +4,14 @@ Every step of the plant is checked against `high`, as the leader had it just bef
 The bounds from readings are checked against the last few seconds, which is what they speak of.
 """
 
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.failed_caps import CapRisk
 from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -137,7 +139,7 @@ class EnvelopeOracle:
         working = terms.level_w > draws.rest_w + 1
         swing_w = (draws.high_w - draws.low_w) / 2 * (working & snapshot.has_job)
         high_w = terms.level_w + swing_w + excused_w + late_w
-        high_w += terms.risk.beyond_w.values * self._failing()
+        high_w += sum(x.beyond_w.values * failed for x, failed in self._risked(terms.risks))
         totals_w = inventory.by_scope(excused_w + terms.level_w * self._bias)
         for scope in (*range(inventory.halls), WHOLE_SITE):
             totals_w[scope] += bounds[scope].high_w - envelope.overhead_w * (scope == WHOLE_SITE)
@@ -156,8 +158,11 @@ class EnvelopeOracle:
         return snapshot.inventory.peak_w * unseen
 
     def _failing(self) -> Mask:
-        plant = self._plant
-        return plant.stuck() | (plant.ignored_caps() > 0) | (plant.ignored_throttles() > 0)
+        return self._plant.stuck() | (self._plant.ignored_caps() > 0)
+
+    def _risked(self, risks: Sequence[CapRisk]) -> Iterator[tuple[CapRisk, Mask]]:
+        """Each risk, with the servers on which its kind of command has failed."""
+        return zip(risks, (self._failing(), self._plant.ignored_throttles() > 0), strict=False)
 
     def _just_ended_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job may end at the top of a swing, which nothing covers once it is gone."""
@@ -178,7 +183,7 @@ class EnvelopeOracle:
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
         """The bounds from readings, widened by the most that the meters can be off."""
         draws, envelope, by_scope = snapshot.draws, snapshot.envelope, snapshot.inventory.by_scope
-        read, risk = ReadTerms(snapshot), confirmed(snapshot, snapshot.now).terms.risk
+        read, risks = ReadTerms(snapshot), confirmed(snapshot, snapshot.now).terms.risks
         low_w, high_w = read.low_w(), read.level_w
         noise_w = self._error * high_w
         # A new leader has the last one's word for a switch, until it has had time to read it.
@@ -186,7 +191,7 @@ class EnvelopeOracle:
         unknown_w = unknown_w + snapshot.inventory.idle_w * (envelope.dark & unread)
         high_w = high_w + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2
-        high_w += risk.extra_w * self._failing()
+        high_w += sum(x.extra_w * failed for x, failed in self._risked(risks))
         totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
         sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
         worse_w = self._shortfalls.excused_w(snapshot)
