@@ -17,6 +17,7 @@ from wattlease_lab.backends.local.cluster import Options
 from wattlease_lab.backends.local.run import run_drill
 from wattlease_lab.driver.pipe import ClusterError
 from wattlease_lab.scenario.schema import check, load
+from wattlease_lab.scenario.support import require_supported
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
 
@@ -56,6 +57,7 @@ def scenario_named(name, /, **changes):
     path = Path(name) if name.endswith(".toml") else SCENARIOS / f"{name}.toml"
     scenario = replace(load(path), **changes)
     check(scenario)
+    require_supported(scenario)
     return scenario
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from wattlease_lab.record import (
     LONGEST_GAP_S,
     METER_COLUMNS,
+    TOO_SLOW,
     CheckpointAck,
     CheckpointRejected,
     CopiesAudit,
@@ -27,7 +28,7 @@ from wattlease_lab.record import (
     merge,
 )
 
-_COUNTS = ("paused_servers", "paused_unpausable", "off_servers")
+_COUNTS = ("paused_servers", "paused_unpausable", "off_servers", TOO_SLOW)
 _NAMING: dict[type, tuple[str, ...]] = {
     InstanceStart: ("job",),
     InstanceStop: ("job", "servers"),
@@ -79,7 +80,10 @@ def _sum_meters(meters: Sequence[MeterTrace]) -> MeterTrace:
         t_s = _covered_s(t_s, meter)
     sums = [np.sum([_at(t_s, meter, name) for meter in meters], 0) for name in METER_COLUMNS[1:]]
     sites_w = [_at(t_s, meter, "site_w") for meter in meters]
-    return MeterTrace(np.column_stack([t_s, *sums, *sites_w]), "site")
+    too_slow = [_at(t_s, meter, TOO_SLOW) for meter in meters if TOO_SLOW in meter.extras]
+    extras = {TOO_SLOW: np.sum(too_slow, 0)} if too_slow else {}
+    rows = np.column_stack([t_s, *sums, *sites_w, *extras.values()])
+    return MeterTrace(rows, "site", tuple(extras))
 
 
 def _covered_s(t_s: Floats, meter: MeterTrace) -> Floats:

@@ -6,7 +6,8 @@ from math import inf
 
 from wattlease_lab.record import DrillRecord, FaultLine
 
-CONTROLLER_TARGETS = ("leader", "follower", "controller")
+CONTROLLER_TARGETS = ("leader", "follower", "controller", "cell")
+"""No process plans for a cell alone, so a fault on a cell hits a follower."""
 
 Span = tuple[float, float]
 """From when, until when."""

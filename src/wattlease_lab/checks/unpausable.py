@@ -13,7 +13,7 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     paused = np.flatnonzero(record.meter.column("paused_unpausable") > 0)
     if len(paused):
         at_s = record.meter.t_s[paused[0]]
-        yield Finding("unpausable", f"an unpausable job was paused at {at_s:.2f} s")
+        yield Finding("unpausable", f"an unpausable job was paused or throttled at {at_s:.2f} s")
     unpausable = {line.job for line in record.lines(InstanceStart) if not line.pausable}
     crashes = (fault.t_s for fault in record.lines(FaultLine) if fault.kind == "crash")
     first_crash_s = min(crashes, default=inf)

@@ -91,6 +91,7 @@ def read_site_or_fleet(path: Path, servers: int | None = None) -> "Scenario | Fl
     from wattlease_lab.scenario.fleets import load_site_or_fleet
     from wattlease_lab.scenario.real_sites import is_site_file, scenario_like
     from wattlease_lab.scenario.schema import ScenarioError
+    from wattlease_lab.scenario.support import require_supported
 
     try:
         scenario: Scenario | FleetScenario
@@ -104,6 +105,10 @@ def read_site_or_fleet(path: Path, servers: int | None = None) -> "Scenario | Fl
             fail(ONLY_FOR_SITE_FILES)
     except ScenarioError as error:
         fail(str(error))
+    try:
+        require_supported(scenario)
+    except ScenarioError as error:
+        fail(f"{path}: {error}")
     return scenario
 
 

@@ -101,7 +101,7 @@ class Injector(BaseInjector):
         view, leader = self._site_view, None
         if fault.target == "leader":
             leader = await self._sound_leader()
-        elif fault.target == "follower":
+        elif fault.target in ("follower", "cell"):
             leader = await view.leader()
         draws_w = await view.draws_w() if fault.pick == "hottest" else []
         rng, faulty = view.rng(number), view.under_fault()

@@ -61,20 +61,28 @@ class LeaseMonitor:
         if now_s < self._no_quorum_s + self._site.timing.lease_s:
             self._since_s[~_cut_off(self._site, down)] = self._no_quorum_s
 
-    def excess(self, draw_w: Floats) -> NDArray[np.uint64]:
-        """By server: 0 up to its safe cap, 1 above it, and 2 if its meter must show that."""
-        ratings = self._site.ratings
+    def excess(self, draw_w: Floats, speed_caps_w: Floats | float = 0.0) -> NDArray[np.uint64]:
+        """By server: 0 up to its safe cap, 1 above it, and 2 if its meter must show that.
+
+        A job's least speed raises the safe caps of its servers to `speed_caps_w`.
+        """
+        ratings, safe_w = self._site.ratings, np.maximum(self._safe_w, speed_caps_w)
         unseen = ratings.meter_bias + _NOISE_DEVIATIONS * ratings.meter_noise
         excess = np.zeros(len(draw_w), np.uint64)
-        excess[draw_w > self._safe_w + _ROUNDING_W] = _OVER
-        excess[draw_w > self._safe_w * (1 + unseen) + _ROUNDING_W] = CLEARLY_OVER
+        excess[draw_w > safe_w + _ROUNDING_W] = _OVER
+        excess[draw_w > safe_w * (1 + unseen) + _ROUNDING_W] = CLEARLY_OVER
         return excess
 
     def audit(
-        self, now_s: float, draw_w: Floats, stuck: NDArray[np.bool_], ignored: NDArray[np.uint64]
+        self,
+        now_s: float,
+        draw_w: Floats,
+        stuck: NDArray[np.bool_],
+        ignored: NDArray[np.uint64],
+        speed_caps_w: Floats | float = 0.0,
     ) -> LeaseAudit | None:
         """Call a few times a second. `ignored` counts each server's ignored cap commands ever."""
-        return self.audit_excess(now_s, self.excess(draw_w), stuck, ignored)
+        return self.audit_excess(now_s, self.excess(draw_w, speed_caps_w), stuck, ignored)
 
     def audit_excess(
         self,

@@ -100,6 +100,7 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     """For an unmodified program: what it does when it is told to save."""
     unsliceable: bool = False
     """Its job allows slices, and it was started with none, so its runner refuses to pause it."""
+    least_speed: float = 0.0
 
 
 class Ending(Struct, frozen=True):

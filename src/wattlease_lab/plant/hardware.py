@@ -98,6 +98,8 @@ class Hardware(Struct, frozen=True):
     throttle_fail_rate: float = 0.0
     without_throttle: frozenset[str] = frozenset()
     """The server types that ignore every throttle command."""
+    speed_caps_w: dict[tuple[str, float], float] = {}
+    """For each workload and `least_speed` that the site's jobs have: the cap that keeps it."""
 
     def shape(self, halls: Collection[str] | None = None) -> Shape:
         servers, ratings = self.site.servers, self.site.ratings

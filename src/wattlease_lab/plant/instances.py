@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from wattlease_lab.plant.board import SimLaunch
 from wattlease_lab.plant.hardware import FIRST_CHECKPOINT, Hardware, Program, SpreadPart
+from wattlease_lab.plant.least_speeds import LeastSpeeds
 from wattlease_lab.plant.physics import Columns, Flags, Reals
 from wattlease_lab.plant.record import Line, PartialJob, Why
 from wattlease_lab.plant.stalls import Edges, Stalls
@@ -51,6 +52,7 @@ class SimInstances:
         self._names, servers = names, len(names)
         self._holders, self._programs = holders, hardware.programs
         self._stalls = Stalls(servers + 1, hardware.resume_cost_s)
+        self._least_speeds = LeastSpeeds(servers + 1)
         self._edges: list[Edges] = []
         self._free_speed, self._worked_to = np.zeros(servers + 1), np.zeros(servers + 1)
         """Its speed while it works, and the time up to which its progress is counted."""
@@ -112,6 +114,7 @@ class SimInstances:
             self.stepping[row], instance.to_safe_point_s = instance, launch.step_s
         # A gang that waits between steps is in no collective, so nothing times out.
         self._stalls.reset(row, Program() if launch.steps else self.program(launch))
+        self._least_speeds.start(row, launch.least_speed)
         self.progress_s[row] = progress_s
         self._value[row] = value = launch.weight * launch.servers
         if launch.job in self.partial:
@@ -137,6 +140,8 @@ class SimInstances:
             "spread": launch.job in self.spread_parts,
             "value": float(launch.weight * launch.servers),
         }
+        if launch.least_speed:
+            fields["least_speed"] = launch.least_speed
         self._write("instance_start", instance, at, fields)
 
     def seed_checkpoint(self, job: int, ranks: int) -> None:
@@ -263,6 +268,11 @@ class SimInstances:
         np.minimum.at(self._free_speed, self.rows, server_speed)
         self.speed = self._free_speed * (self._stalls.works_from <= now)
         return float((self.speed * self._value).sum())
+
+    def too_slow(self, saving: Flags, now: float) -> int:
+        """How many run slower than their least speed. `saving` is by column."""
+        resting = np.concatenate([self.rows[saving], (self._whole == 0).nonzero()[0]])
+        return self._least_speeds.too_slow(now, self.progress_s, resting)
 
     def _write(self, kind: str, instance: SimInstance, at: float, fields: Line) -> None:
         if self._began_at is not None:

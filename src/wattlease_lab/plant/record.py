@@ -26,15 +26,28 @@ class MeterSample(Struct, gc=False):
     paused_unpausable: int
     off_servers: int
     halls_w: list[float]
+    jobs_too_slow: int | None = None
+    """None, and no column, on a site where no job has a least speed."""
+
+    @property
+    def extras(self) -> tuple[str, ...]:
+        """The names of the columns that follow the halls'."""
+        return () if self.jobs_too_slow is None else ("jobs_too_slow",)
+
+    def header(self) -> str:
+        halls = (f"hall{number}_w" for number in range(len(self.halls_w)))
+        return ",".join([*self.__struct_fields__[:-2], *halls, *self.extras])
 
     def values(self) -> list[float]:
-        return [*astuple(self)[:-1], *self.halls_w]
+        extras = [] if self.jobs_too_slow is None else [self.jobs_too_slow]
+        return [*astuple(self)[:-2], *self.halls_w, *extras]
 
     def row(self) -> str:
         halls = ",".join(f"{hall_w:.1f}" for hall_w in self.halls_w)
         return (
             f"{self.t_s:.4f},{self.site_w:.1f},{self.work_rate:.4f},{self.work_full:.4f},"
             f"{self.paused_servers},{self.paused_unpausable},{self.off_servers},{halls}"
+            + ("" if self.jobs_too_slow is None else f",{self.jobs_too_slow}")
         )
 
 
@@ -49,10 +62,6 @@ class PartialJob(Struct, array_like=True):
     """When its first server stopped (True) or its last one resumed, in seconds since 1970."""
     throttle: float = 1.0
     """Its most throttled server's."""
-
-
-def meter_header(halls: int) -> str:
-    return ",".join([*MeterSample.__struct_fields__[:-1], *(f"hall{n}_w" for n in range(halls))])
 
 
 def merge_samples(
@@ -71,6 +80,7 @@ def merge_samples(
             samples[max(0, bisect_right(own_times, t_s) - 1)]
             for samples, own_times in zip(plants, times, strict=True)
         ]
+        too_slow = [part.jobs_too_slow for part in parts if part.jobs_too_slow is not None]
         merged.append(
             MeterSample(
                 t_s,
@@ -81,6 +91,7 @@ def merge_samples(
                 sum(part.paused_unpausable for part in parts),
                 sum(part.off_servers for part in parts),
                 [sum(hall) for hall in zip(*(part.halls_w for part in parts), strict=True)],
+                sum(too_slow) if too_slow else None,
             )
         )
     return merged

@@ -56,6 +56,7 @@ def launch_of(
         pattern=pattern,
         told=told if told in at.ANSWERS else "saves",
         unsliceable=spec.pause == "slice" and pattern is None,
+        least_speed=spec.least_speed or 0.0,
     )
 
 

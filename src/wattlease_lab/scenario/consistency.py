@@ -23,13 +23,29 @@ if TYPE_CHECKING:
     )
 
 MAX_SERVERS = 1_000_000
+MOST_JOBS = 1_000_000
+"""In one run, with every repeated arrival."""
 FLEET_TARGETS = ("fleet_leader", "fleet_controller")
 """The faults on a fleet's own controllers, which belong to no site."""
 
 
 def check(scenario: Scenario) -> None:
     """Raise `ScenarioError` if the tables do not agree with each other."""
+    check_tables(scenario)
+    check_arrivals(scenario.jobs, scenario.duration_s)
+    metered = bool(scenario.feeds) or not scenario.physics.cooling_share
+    require(metered, "physics.cooling_share", "only a site with [[feeds]] has cooling")
+
+
+def check_arrivals(groups: Iterable[JobGroup], duration_s: float) -> None:
+    total = sum(group.count * len(group.waves(duration_s)) for group in groups)
+    require(total <= MOST_JOBS, "jobs", f"over {MOST_JOBS} jobs would arrive")
+
+
+def check_tables(scenario: Scenario) -> None:
+    """What holds for a fleet's sites too."""
     _check_site(scenario)
+    _check_feeds(scenario)
     _check_workloads(scenario)
     _check_jobs(scenario)
     check_events(scenario.events, scenario.duration_s)
@@ -58,6 +74,24 @@ def _check_site(scenario: Scenario) -> None:
     require(scenario.servers <= MAX_SERVERS, "server_types", f"over {MAX_SERVERS} servers")
     most = max(group.count for group in scenario.server_types)
     require(scenario.site.halls <= most, "site.halls", "a hall would have no servers")
+
+
+def _check_feeds(scenario: Scenario) -> None:
+    halls, uses = scenario.site.halls, Counter(n for feed in scenario.feeds for n in feed.halls)
+    require(max(uses, default=0) < halls, "feeds", f"the halls are 0 to {halls - 1}")
+    for hall in range(halls) if scenario.feeds else ():
+        require(uses[hall] == 1, "feeds", f"hall {hall} is on {uses[hall]} feeds, and not on one")
+    for index, group in enumerate(scenario.batteries):
+        _require_feed(scenario, f"batteries[{index}]", group.feed)
+    for index, load in enumerate(scenario.other_loads):
+        _require_feed(scenario, f"other_loads[{index}]", load.feed)
+        _require_in_run(scenario.duration_s, f"other_loads[{index}].at_s", load.at_s)
+
+
+def _require_feed(scenario: Scenario, where: str, feed: int | None) -> None:
+    feeds = len(scenario.feeds)
+    problem = f"the feeds are 0 to {feeds - 1}" if feeds else "the site has no [[feeds]]"
+    require(feed is None or feed < feeds, f"{where}.feed", problem)
 
 
 def _check_workloads(scenario: Scenario) -> None:
@@ -123,6 +157,7 @@ def _check_event_scopes(scenario: Scenario) -> None:
     for index, event in enumerate(scenario.events):
         known = event.hall is None or event.hall < halls
         require(known, f"events[{index}].hall", f"the halls are 0 to {halls - 1}")
+        _require_feed(scenario, f"events[{index}]", event.feed)
         require(event.site is None, f"events[{index}].site", "only a fleet has sites")
 
 
@@ -165,6 +200,8 @@ def check_fault_count(fault: ScenarioFault, where: str, scenario: Scenario) -> N
     total = {
         "leader": 1,
         "follower": scenario.site.controllers - 1,
+        "cell": scenario.site.controllers - 1,
+        "battery": len(scenario.blocks),
         "controller": scenario.site.controllers,
         "relay": scenario.relays,
         "store": scenario.site.stores,

@@ -17,7 +17,7 @@ MOST_SITES = 1000
 
 _SITE_TABLES = ("site", "physics", "server_types", "workloads", "jobs")
 """All that a fleet takes from a site's file."""
-_ONE_SITE_ONLY = ("grid", "reserves", "standing_limits")
+_ONE_SITE_ONLY = ("grid", "reserves", "standing_limits", "feeds", "batteries", "other_loads")
 _LONGEST_S = 1e9
 
 
@@ -115,6 +115,7 @@ def _from_tables(tables: Tables) -> FleetScenario:
     for index, entry in enumerate(given.sites):
         try:
             template = _read_site(Path(entry.scenario))
+            consistency.check_arrivals(template.jobs, given.duration_s)
         except ScenarioError as error:
             raise ScenarioError(f"sites[{index}]: {error}") from error
         sites += [ScenarioSite(template, entry.round_trip_ms)] * entry.count
@@ -130,7 +131,9 @@ def _read_site(path: Path) -> Scenario:
     tables = read_tables(path)
     taken = {key: tables[key] for key in (*_SITE_TABLES, "sites") if key in tables}
     try:
-        site = schema.from_tables(taken | {"name": "site", "seed": 0, "duration_s": _LONGEST_S})
+        site = schema.template_from_tables(
+            taken | {"name": "site", "seed": 0, "duration_s": _LONGEST_S}
+        )
         free = site.site.ramp_mw_per_min is None
         require(free, "site.ramp_mw_per_min", "a site in a fleet cannot have this limit")
     except ScenarioError as error:
@@ -147,6 +150,7 @@ def _check_events(fleet: FleetScenario) -> None:
     consistency.check_events(fleet.events, fleet.duration_s)
     for index, event in enumerate(fleet.events):
         require(event.hall is None, f"events[{index}].hall", "an event in a fleet has no hall")
+        require(event.feed is None, f"events[{index}].feed", "an event in a fleet has no feed")
         _require_site(fleet, f"events[{index}]", event.site)
 
 

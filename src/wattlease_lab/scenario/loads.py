@@ -31,7 +31,11 @@ def lowest_caps_mw(scenario: Scenario) -> float:
     physics, total_w = scenario.physics, 0.0
     stuck = max(physics.cap_stuck_share, physics.true_cap_stuck_share or 0.0)
     for kind in scenario.server_types:
-        busy = min(kind.count, sum(job.nodes * job.count for job in scenario.jobs_on(kind.name)))
+        waves = (
+            job.nodes * job.count * ((job.arrive_s is None) + len(job.waves(scenario.duration_s)))
+            for job in scenario.jobs_on(kind.name)
+        )
+        busy = min(kind.count, sum(waves))
         capped_w = kind.min_cap_w + stuck * (kind.peak_w - kind.min_cap_w)
         total_w += busy * capped_w + (kind.count - busy) * kind.idle_w
     return total_w / 1e6

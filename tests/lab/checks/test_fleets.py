@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.lab.checks.test_checks import Run
+from tests.lab.checks.test_checks import Run, slow_at
 from tests.lab.checks.test_grid_limits import Flat
 from wattlease_lab.checks import judge
 from wattlease_lab.checks.findings import FleetSiteTerms
@@ -97,6 +97,7 @@ def the_wrong_site_delivers(fleet):
         (lambda fleet: fleet.sites[1].kept.fill(False), {"incomplete"}),
         (lambda fleet: fleet.sites[1].audit.clear(), {"incomplete"}),
         (lambda fleet: fleet.sites.pop(), {"incomplete"}),
+        (lambda fleet: slow_at(35)(fleet.sites[0]), {"least speed"}),
         (lambda fleet: fleet.sites[1].paused_unpausable.put(700, 1), {"unpausable"}),
         (lambda fleet: fleet.sites[0].lines.append(CopiesAudit(50, 1, 0)), {"copies"}),
         (

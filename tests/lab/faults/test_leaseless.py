@@ -41,6 +41,11 @@ def test_a_server_above_its_safe_cap_is_caught_at_the_stated_time():
     assert over_at(STATED_S, draw_w=500) == 0
 
 
+def test_a_least_speed_raises_the_safe_cap():
+    draws_w, needed_w = np.full(6, 800.0), np.array([0, 700, 790, 800, 900, 0.0])
+    assert LeaseMonitor(SITE).excess(draws_w, needed_w).tolist() == [2, 2, 1, 0, 0, 2]
+
+
 def audit_with_the_quorum_lost_at_20_s(cut_ends_s, at_s):
     watch, no_quorum = LeaseMonitor(SITE), {"controller-0", "controller-1"}
     for down, since_s in (({"gpu-1"}, 0), ({"gpu-1", *no_quorum}, 20), (no_quorum, cut_ends_s)):

@@ -21,6 +21,7 @@ def servers(names):
 def test_controllers_are_chosen_by_their_role():
     assert chosen("leader") == ["controller-1"]
     assert sorted(chosen("follower", count=2)) == ["controller-0", "controller-2"]
+    assert chosen("cell", count=2) == chosen("follower", count=2)
     assert len(chosen("controller", share=1.0, faulty={"controller-0"})) == 3
 
 

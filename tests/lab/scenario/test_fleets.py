@@ -50,7 +50,7 @@ def fleet(folder, more="", site=""):
         (fault("kill", "relay", "at_s = 1\nsite = 1\ncount = 3"), "the site has 2"),
         (fault("kill", "fleet_leader", "at_s = 1\nsite = 0"), "belongs to no site"),
         (fault("kill", "fleet_controller", "at_s = 1\ncount = 4"), "the fleet has 3"),
-        (fault("crash", "fleet_leader"), "agents only"),
+        (fault("crash", "fleet_leader"), "agents and batteries only"),
         (fault("kill", "fleet_leader", "at_s = 31"), "after duration_s"),
         (fault("kill", "fleet_leader", 'on_accept = "x"'), "no event has the id 'x'"),
     ],

@@ -99,7 +99,11 @@ class PlantHost:
         self._parent.notify(orders.Reading(sample.t_s, sample.site_w, share))
         plant = self._plant
         audit = self._watch.audit(
-            sample.t_s, plant.cappable_draws(), plant.stuck(), plant.ignored_caps()
+            sample.t_s,
+            plant.cappable_draws(),
+            plant.stuck(),
+            plant.ignored_caps(),
+            plant.speed_caps_w(),
         )
         return [] if audit is None else [audit]
 

@@ -26,7 +26,8 @@ class DrawsFile:
         self._last = np.zeros((_ROWS, 1), _WORD)
 
     def append(self, t_s: float, plant: Plant, watch: LeaseMonitor) -> None:
-        whole = watch.excess(plant.cappable_draws()), plant.stuck(), plant.ignored_caps()
+        excess = watch.excess(plant.cappable_draws(), plant.speed_caps_w())
+        whole = excess, plant.stuck(), plant.ignored_caps()
         rows = np.array([row[self._servers] for row in whole], _WORD)
         packed, self._last = zlib.compress((rows ^ self._last).tobytes(), 1), rows
         with self._path.open("ab") as file:

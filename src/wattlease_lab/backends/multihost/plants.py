@@ -43,8 +43,7 @@ class PlantRecord:
         self.lines = [replace(line, t_s=line.t_s and line.t_s + self._late_s) for line in own]
 
     def samples(self) -> list[MeterSample]:
-        sums = len(record.METER_COLUMNS)
-        return [msgspec.convert(_named(row, sums), MeterSample) for row in self.meter.rows.tolist()]
+        return [_sample(row, self.meter.halls) for row in self.meter.rows.tolist()]
 
     def partial_jobs(self) -> list[PartialJob]:
         path = self._path.with_suffix(PARTIAL_SUFFIX)
@@ -71,9 +70,13 @@ class PlantRecord:
                 yield audit
 
 
-def _named(row: list[float], sums: int) -> dict[str, object]:
-    counts = [int(value) for value in row[4:sums]]
-    return dict(zip(MeterSample.__struct_fields__, [*row[:4], *counts, row[sums:]], strict=True))
+def _sample(row: list[float], halls: int) -> MeterSample:
+    sums = len(record.METER_COLUMNS)
+    counts, extras = map(int, row[4:sums]), map(int, row[sums + halls :])
+    values = [*row[:4], *counts, row[sums : sums + halls], *extras]
+    return msgspec.convert(
+        dict(zip(MeterSample.__struct_fields__, values, strict=False)), MeterSample
+    )
 
 
 def site_meter(
@@ -82,5 +85,5 @@ def site_meter(
     lines = [msgspec.to_builtins(line) for line in history]
     samples = merge_samples([plant.samples() for plant in plants], lines)
     return record.MeterTrace.from_rows(
-        [sample.values() for sample in samples if sample.t_s <= end_s]
+        [sample.values() for sample in samples if sample.t_s <= end_s], plants[0].meter.extras
     )

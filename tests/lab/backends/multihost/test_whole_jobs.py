@@ -9,6 +9,7 @@ from tests.lab.plant.test_spread_jobs import ITS_SERVERS, SpreadSite
 from wattlease_lab.backends.multihost.whole_jobs import WholeJobs
 from wattlease_lab.plant.board import Board
 from wattlease_lab.plant.plant import Plant
+from wattlease_lab.plant.record import PartialJob
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.record import parse_line
 
@@ -48,6 +49,18 @@ def test_the_parts_give_the_work_and_the_timeout_of_the_whole(apart_s, lines):
     assert [(x.t_s, x.why) for x in stops] == [
         (pytest.approx(x.t_s), x.why) for x in true_lines[1:]
     ]
+
+
+def test_throttles_on_two_machines_in_turn_starve_a_job_that_neither_would():
+    genesis = SpreadSite("true_least_run = 0.2", pause="default").genesis
+
+    def steps(from_s, until_s):
+        shares = np.where((from_s <= T_S) & (until_s > T_S), 0.1, 1)
+        return [PartialJob(t_s, "job-1", 1, [], q) for t_s, q in zip(T_S, shares, strict=True)]
+
+    jobs = WholeJobs(genesis.running, genesis.hardware(), [steps(0, 9), steps(9, 18)], START)
+    (stop,) = jobs.history([], T_S)
+    assert (stop.t_s, stop.why) == (pytest.approx(16 / 0.9, abs=0.05), "timeout")
 
 
 def test_a_job_swings_at_the_same_moments_whenever_its_machine_was_booted():
