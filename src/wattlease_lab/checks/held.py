@@ -78,7 +78,7 @@ def _switched_off(record: DrillRecord, event: Exchange) -> tuple[Floats, NDArray
     crashed: Counter[str] = Counter()
     unpowered = np.zeros(len(since))
     for fault in record.lines(FaultLine):
-        if fault.kind == "crash":
+        if fault.crashes_servers:
             (crashed.update if fault.phase == "begin" else crashed.subtract)(fault.names)
             unpowered[since.t_s >= fault.t_s] = len(+crashed)
     switched_off = since.column("off_servers") - unpowered
@@ -125,10 +125,10 @@ def _first_off_s(record: DrillRecord, event: Exchange, half_way_s: float) -> flo
     lowers = np.diff(since.power_w(hall), prepend=-inf) < 0
     for other in exchanges(record.history):
         if other.accepted and other.sent.id != event.sent.id:
-            own = lasting if other.shares_scope(hall) else lasting & lowers
+            own = lasting if other.shares_scope(*event.halls) else lasting & lowers
             signs &= own | (t_s < other.sent.t_s) | (t_s > other.end_s)
     for fault in record.lines(FaultLine):
-        if fault.kind == "crash" and fault.phase == "begin":
+        if fault.crashes_servers and fault.phase == "begin":
             signs &= lasting | (abs(t_s - fault.t_s) > _CRASH_LOGGED_S)
     return float(t_s[signs].min(initial=half_way_s))
 

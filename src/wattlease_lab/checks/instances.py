@@ -80,7 +80,7 @@ class _Launches:
         )
 
     def see(self, line: Line) -> None:
-        if isinstance(line, FaultLine) and (line.kind, line.phase) == ("crash", "begin"):
+        if isinstance(line, FaultLine) and line.crashes_servers and line.phase == "begin":
             self._crash_s = line.t_s
         elif isinstance(line, InstanceStart) and line.t_s > 0:  # Jobs listed at 0 were whole.
             self._open[line.job] = line

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from wattlease.model.slices import PERIOD_S
+from wattlease_lab.checks.campus import ramp_is_excused
 from wattlease_lab.checks.findings import CheckTerms, Finding, Gap
 from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
@@ -32,9 +33,10 @@ def steepest_rise(
             excused_w[span] = np.maximum(excused_w[span], gap.pulse_w)
         rise_w -= excused_w
     for fault in record.lines(FaultLine):
-        if fault.kind == "crash" and fault.phase == "end" and site in (None, fault.site):
+        if fault.crashes_servers and fault.phase == "end" and site in (None, fault.site):
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
             rise_w[booting] -= own.boot_w * len(fault.names)
+    rise_w[ramp_is_excused(record)] = 0.0
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
 

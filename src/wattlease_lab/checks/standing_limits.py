@@ -70,7 +70,7 @@ def _usable_mw(record: DrillRecord, feed: LimitFeed, t_s: Floats) -> Floats:
     """What the site could fairly have drawn, given its load, its limits and its events."""
     usable_mw: Floats = np.minimum(feed.recent_mw(t_s)[0], feed.before_mw)
     for event in exchanges(record.history):
-        if event.accepted and event.sent.hall is None:
+        if event.accepted and event.sent.part is None:
             binds = (event.sent.start_s <= t_s) & (t_s <= event.end_s + feed.sent.deadline_s)
             usable_mw[binds] = np.minimum(usable_mw[binds], event.target_mw)
     return usable_mw

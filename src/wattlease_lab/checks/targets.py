@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from math import inf, isclose
 
+from wattlease_lab.checks.campus import STEP_EXCUSE_S, after_any
 from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.checks.misses import Owing, wait
 from wattlease_lab.checks.windows import Exchange, exchanges
@@ -19,6 +20,7 @@ def time_to_target_s(meter: MeterTrace, event: Exchange) -> float | None:
     """None if power was still over the limit as the window ended."""
     lived = meter.between(event.sent.start_s, event.end_s)
     over = lived.power_w(event.sent.part) > event.owed_mw * 1e6 * ALLOWED_FACTOR
+    over &= ~after_any(lived.t_s, event.load_steps_s, STEP_EXCUSE_S)
     stayed_s = lived.t_s[lived.t_s > lived.t_s[over].max(initial=-inf)]
     return float(stayed_s[0]) - event.sent.start_s if len(stayed_s) else None
 

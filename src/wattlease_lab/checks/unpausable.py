@@ -15,7 +15,7 @@ def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
         at_s = record.meter.t_s[paused[0]]
         yield Finding("unpausable", f"an unpausable job was paused or throttled at {at_s:.2f} s")
     unpausable = {line.job for line in record.lines(InstanceStart) if not line.pausable}
-    crashes = (fault.t_s for fault in record.lines(FaultLine) if fault.kind == "crash")
+    crashes = (fault.t_s for fault in record.lines(FaultLine) if fault.crashes_servers)
     first_crash_s = min(crashes, default=inf)
     for stop in record.lines(InstanceStop):
         # What is left of a gang has to be stopped once one of its servers has crashed.

@@ -105,6 +105,8 @@ class Injector(BaseInjector):
             leader = await view.leader()
         draws_w = await view.draws_w() if fault.pick == "hottest" else []
         rng, faulty = view.rng(number), view.under_fault()
+        if fault.target == "battery":
+            return victims.choose_blocks(fault, rng, faulty, await view.blocks_w())
         spared = view.spread_servers() if fault.kind == "crash" else ()
         return victims.choose(
             fault, view.site, rng, faulty=faulty, leader=leader, draws_w=draws_w, spared=spared

@@ -2,7 +2,7 @@ from collections import Counter
 from random import Random
 
 from wattlease_lab.backends.local.sandbox import small_scenario
-from wattlease_lab.faults.victims import choose
+from wattlease_lab.faults.victims import choose, choose_blocks
 from wattlease_lab.scenario.genesis import site_of
 from wattlease_lab.scenario.schema import ScenarioFault
 
@@ -23,6 +23,13 @@ def test_controllers_are_chosen_by_their_role():
     assert sorted(chosen("follower", count=2)) == ["controller-0", "controller-2"]
     assert chosen("cell", count=2) == chosen("follower", count=2)
     assert len(chosen("controller", share=1.0, faulty={"controller-0"})) == 3
+
+
+def test_a_crash_takes_a_block_that_is_giving_power_if_any_is():
+    crash = ScenarioFault("crash", "battery", at_s=0)
+    for seed in range(10):
+        assert choose_blocks(crash, Random(seed), (), {"a": 0, "b": 5, "c": -5}) == ["b"]
+        assert choose_blocks(crash, Random(seed), {"a"}, {"a": 0, "b": 0}) == ["b"]
 
 
 def test_a_random_pick_passes_over_nodes_that_already_have_a_fault():

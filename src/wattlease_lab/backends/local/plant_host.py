@@ -2,6 +2,7 @@
 
 import gc
 import os
+import socket
 import time
 from collections import deque
 from contextlib import suppress
@@ -12,6 +13,7 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
+from wattlease.model.addresses import split
 from wattlease.system import clock
 from wattlease_lab.backends.local import plant_orders as orders
 from wattlease_lab.backends.local.panel import shared_memory
@@ -48,6 +50,18 @@ class _Recorder:
         self._history.close()
 
 
+class _HallReporter:
+    def __init__(self, order: orders.ReportHalls) -> None:
+        self._halls = order.halls
+        self._socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._socket.connect(split(order.address))
+
+    def sample(self, sample: MeterSample) -> None:
+        report = {hall: sample.halls_w[hall] for hall in self._halls}
+        with suppress(OSError):  # The campus may not be up yet, and the next step reports again.
+            self._socket.send(msgspec.msgpack.encode(report))
+
+
 class PlantHost:
     def __init__(self, parent: Parent, build: orders.BuildPlant) -> None:
         genesis = Genesis(build.scenario)
@@ -58,6 +72,7 @@ class PlantHost:
         self._conditions = orders.Conditions([], set(), set(), [])
         self._recent: deque[MeterSample] = deque(maxlen=round(_LONGEST_LEAD_S / STEP_S))
         self._recorder: _Recorder | None = None
+        self._reporter: _HallReporter | None = None
         self._step_at = self._watch_at = self._zero
 
     def _make_plant(self, genesis: Genesis, build: orders.BuildPlant) -> Plant:
@@ -82,6 +97,8 @@ class PlantHost:
 
     def _step(self, now: float) -> None:
         sample = self._plant.step(now)
+        if self._reporter:
+            self._reporter.sample(sample)
         if changes := self._plant.take_changes():
             self._parent.notify(orders.Switched(changes))
         lines: list[object] = [*self._plant.take_lines()]
@@ -116,6 +133,9 @@ class PlantHost:
                 return []
             case orders.ReadDraws():
                 return self._plant.draws().round().tolist()
+            case orders.ReportHalls():
+                self._reporter = _HallReporter(order)
+                return True
             case orders.Finish():
                 self._step(clock.now())
                 if self._recorder is not None:

@@ -42,7 +42,17 @@ class Finish(Struct, tag=True):
     """End the record. Answered by each unfinished job's newest checkpoint and its ranks."""
 
 
-Order = Begin | Conditions | ReadDraws | Finish
+class ReportHalls(Struct, tag=True):
+    """From now on, send a `HallReport` of these halls to this address at every step."""
+
+    address: str
+    halls: list[int]
+
+
+HallReport = dict[int, float]
+"""True watts by hall."""
+
+Order = Begin | Conditions | ReadDraws | ReportHalls | Finish
 
 
 class Switched(Struct, tag=True):
