@@ -117,7 +117,7 @@ class PlantHost:
         plant = self._plant
         audit = self._watch.audit(
             sample.t_s,
-            plant.cappable_draws(),
+            plant.capped_draws(),
             plant.stuck(),
             plant.ignored_caps(),
             plant.speed_caps_w(),
