@@ -40,7 +40,6 @@ class Rig:
         folder: Path | None = None,
         halls=None,
         unregistered=(),
-        pattern=None,
         truth=None,
         **ratings,
     ):
@@ -53,9 +52,7 @@ class Rig:
         self.board = Board.create(
             hardware.shape(halls), self.now, folder and folder / "board", self.now
         )
-        running = (
-            [Running("job-1", 1, 1, job, tuple(range(job.servers)), 10.0, pattern)] if job else []
-        )
+        running = [Running("job-1", 1, 1, job, tuple(range(job.servers)), 10.0)] if job else []
         self.plant = Plant(self.board, hardware, running, lambda *_: ["a", "b"], self.now, halls)
         self.plant.begin(self.now)
         own = hardware.shape(halls).servers

@@ -68,12 +68,13 @@ def test_one_slow_or_paused_server_holds_back_every_hall():
 
 
 @pytest.mark.parametrize(("apart_s", "stops"), [(0.0, []), (1.1, ["timeout"])])
-def test_it_times_out_if_its_halls_are_sliced_out_of_step(apart_s, stops):
+def test_it_times_out_if_its_halls_stop_in_turns(apart_s, stops):
     site = SpreadSite("true_timeout_s = 5", pause="default")
-    for index in ITS_SERVERS:
-        site.server(index).shift(apart_s * (index > 10))
-        site.server(index).pause()
-    site.run(15)
+    for tenth in range(150):
+        for index in ITS_SERVERS:
+            stopped = (tenth - round(apart_s * 10) * (index > 10)) % 22 >= 6
+            (site.server(index).pause if stopped else site.server(index).resume)()
+        site.run(0.1)
     assert [line["why"] for line in site.plant.take_lines() if "why" in line] == stops
 
 

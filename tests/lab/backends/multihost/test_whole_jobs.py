@@ -17,31 +17,36 @@ START = 1_900_000_000
 T_S = np.arange(1, 800) * 0.024
 
 
-def play(genesis, halls, apart_s):
-    """One server of hall 0 is capped, and after 3 s the job is sliced, in hall 2 `apart_s` late."""
+def play(genesis, halls, late):
+    """One server of hall 0 is capped, and from 3 s the job stops for 1.2 s in every 2.4.
+
+    Hall 2 does that `late` steps after the others.
+    """
     hardware, now, rates, partial = genesis.hardware(), 0.0, [], []
     board = Board.create(hardware.shape(halls), 0, calendar_s=START)
     plant = Plant(board, hardware, genesis.running, lambda *_: (), 0, halls)
     plant.begin(0)
     servers = {
-        n: PlantServer(board, n, lambda: now, Random(2), None) for n in ITS_SERVERS if board.has(n)
+        n: PlantServer(board, n, lambda: max(0, now - 0.01), Random(2), None)
+        for n in ITS_SERVERS
+        if board.has(n)
     }
     if 0 in servers:
         servers[0].set_cap(400)
     for step, now in enumerate(T_S.tolist()):
-        for index, server in servers.items() if step == 125 else ():
-            server.shift(apart_s * (index > 10))
-            server.pause()
+        for index, server in servers.items():
+            since = step - 125 - late * (index > 10)
+            (server.pause if since >= 0 and since % 100 < 50 else server.resume)()
         rates.append(plant.step(now).work_rate)
         partial += plant.take_partial_jobs()
     return rates, partial, [parse_line(line) for line in plant.take_lines()]
 
 
-@pytest.mark.parametrize(("apart_s", "lines"), [(0.0, 1), (0.1, 1), (1.1, 2)])
-def test_the_parts_give_the_work_and_the_timeout_of_the_whole(apart_s, lines):
+@pytest.mark.parametrize(("late", "lines"), [(0, 1), (4, 1), (46, 2)])
+def test_the_parts_give_the_work_and_the_timeout_of_the_whole(late, lines):
     genesis = SpreadSite("true_timeout_s = 5", pause="default").genesis
-    true_rates, _, true_lines = play(genesis, None, apart_s)
-    rates, partial, histories = zip(*(play(genesis, [x], apart_s) for x in "012"), strict=True)
+    true_rates, _, true_lines = play(genesis, None, late)
+    rates, partial, histories = zip(*(play(genesis, [x], late) for x in "012"), strict=True)
     jobs = WholeJobs(genesis.running, genesis.hardware(), partial, START)
     assert np.sum(rates, 0) + jobs.work_rate(T_S) == pytest.approx(true_rates)
     start, *stops = jobs.history((line for history in histories for line in history), T_S)
