@@ -214,6 +214,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
 - [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI.
 - [plant](plant.md): one simulated site for drills and the simulator.
+- [campus-plant](campus-plant.md): the throttle, and feeds and batteries whose halls are on several machines.
 - [one-driver](one-driver.md): one driver for three back ends, and no fault code in the daemons.
 - [drill-harness](drill-harness.md): a whole cluster on one machine.
 - [drill-checker](drill-checker.md): what a checker can know from a record.

@@ -96,6 +96,7 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     least_share: float = 1.0
     shared: bool = False
     """These three are what its runner tells its agent."""
+    least_speed: float = 0.0
 
 
 class Ending(Struct, frozen=True):
