@@ -107,3 +107,42 @@ def test_a_file_of_one_day_keeps_its_own_date(read):
     header = "Start Date,Start Time,End Date,End Time,kW"
     got = read(header, lambda x: f"{x.start:%F,%H:%M},{x.end:%F,%H:%M},{x.kw}", count=24)
     assert got == dict(list(RIGHT.items())[:24])
+
+
+SCALED_UNITS = [
+    *("(1000 kWh)", "[1,000 kWh]", "(1 000 kWh)", "(1.000 kWh)", "1000kWh", "(in 1000 kWh)"),
+    *("('000 kWh)", "kWh (000s)", "kWh ('000)", "kWh (1000)", "kWh (in 1000)", "kWh/1000"),
+    *("kWh x1000", "kWhx1000", "kWh * 1000", "(1000 x kWh)", "kW \u00d7 40", "(0.1 kW)"),
+    *("(10^3 kWh)", "(10\u00b3 kWh)", "(1e3 kWh)", "(10 kW)", "_1000_kWh", "(\u4e07kW)"),
+    *("(thousand kWh)", "kWh in thousands", "(Tsd. kWh)", "(tenths of kWh)"),
+]
+
+
+@pytest.mark.parametrize("unit", SCALED_UNITS)
+@pytest.mark.parametrize(
+    ("header", "cell"),
+    [
+        ('Start,"Energy {}"', ""),
+        ('Start,Energy\n,"{}"', ""),
+        ('"Units: {}"\nStart,Energy', ""),
+        ("Start,Energy,Unit", ',"{}"'),
+    ],
+)
+def test_a_factor_on_the_unit_needs_the_contracts_multiplier(read, header, cell, unit):
+    def row(x):
+        return f"{x.start:%F %H:%M},{x.kw / 1000:.4f}{cell.format(unit)}"
+
+    with pytest.raises(ValueError, match=r"csv:\d: .*may put a factor on its unit.*multiplier"):
+        read(header.format(unit), row)
+    assert read(header.format(unit), row, multiplier=1000) == RIGHT
+
+
+@pytest.mark.parametrize(
+    "heading",
+    [
+        *("Meter 10 kWh", "Channel 100 (kWh)", "1.8.0 kWh", "kW (10 minutes)", "kW (10-minute)"),
+        *("707057501000 kWh", "Box 1 kWh", "Feeder 2 kW", "kWh/h", "kWh,Price per 1000 kWh"),
+    ],
+)
+def test_another_number_in_a_heading_is_no_factor(read, heading):
+    assert read(f"Start,{heading}", plain) == RIGHT

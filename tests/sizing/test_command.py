@@ -93,7 +93,7 @@ def test_parking_counts_only_with_switches_checkpoints_and_time(tmp_path):
 
 @pytest.mark.slow
 def test_the_figures_do_not_depend_on_the_workers(tmp_path):
-    assert planned(tmp_path, *WEEK) == planned(tmp_path, *WEEK, "--workers", "2")
+    assert planned(tmp_path, *WEEK) == planned(tmp_path, *WEEK[:-1], "2")
 
 
 def test_it_shows_its_progress_and_what_it_left_out(tmp_path):
@@ -112,7 +112,7 @@ def test_it_shows_its_progress_and_what_it_left_out(tmp_path):
         (NOON, {"contract": CONTRACT.replace("mon-fri", "weekdays")}, "toml:9: days: "),
         (NOON, {"contract": "holidays = [2026-10-26]" + CONTRACT}, "none of the history falls"),
         ((), {"jobs": on_each_server("")}, "the history is too short"),
-        ((*WEEK, "--every", "1s"), {}, "give a longer --every"),
+        ((*WEEK[:4], "--every", "1s"), {}, "give a longer --every"),
         (("--from", "monday"), {}, "--from: 'monday' is not a time"),
     ],
 )

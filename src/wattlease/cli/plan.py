@@ -44,6 +44,9 @@ def command(
         str | None, typer.Option(help="Of the times in JOBS.", show_default="the contract's")
     ] = None,
     every: Annotated[str, typer.Option(metavar="DURATION", help="Between moments.")] = "10m",
+    keep_runaways: Annotated[
+        bool, typer.Option("--keep-runaways", help="Count jobs with no end, however old they are.")
+    ] = False,
     workers: Annotated[
         int | None, typer.Option(min=1, max=60, show_default=f"one a core, up to {MOST_WORKERS}")
     ] = None,
@@ -65,7 +68,8 @@ def command(
         if (every_s := quantities.seconds(every)) < 1:
             fail("--every must be 1s or more")
         asked_s = _asked_s("--from", since, contract.zone), _asked_s("--to", until, contract.zone)
-        history = _read(jobs_file, site, zone_or_offset(zone) if zone else contract.zone)
+        its_zone = zone_or_offset(zone) if zone else contract.zone
+        history = _read(jobs_file, site, its_zone, keep_runaways)
         span_s = asked_s[0] or history.span_s[0], asked_s[1] or history.span_s[1]
         out.mkdir(parents=True, exist_ok=True)
         study = Study(site, settings.read(site.sections).redfish is not None, contract)
@@ -89,13 +93,13 @@ def _asked_s(option: str, text: str | None, zone: tzinfo) -> float | None:
         fail(f"{option}: {text!r} is not a time: write it like 2027-01-31 or '2027-01-31 17:00'")
 
 
-def _read(path: Path, site: "Site", zone: tzinfo) -> "JobHistory":
+def _read(path: Path, site: "Site", zone: tzinfo, keep_runaways: bool) -> "JobHistory":
     from wattlease.sizing.job_history import read_history
 
     try:
         with path.open("rb") as file:
             warn(f"Reading {path}")
-            return read_history(path, file, site, zone)
+            return read_history(path, file, site, zone, keep_runaways)
     except OSError as error:
         fail(f"{path}: cannot be read: {error.strerror}")
 

@@ -32,6 +32,7 @@ from wattlease.model.site import Site
 from wattlease.model.teams import DEFAULT_TEAM
 from wattlease.sizing.job_file import FREE_TEXT, HEADINGS, JobSheet, open_sheet
 from wattlease.sizing.job_times import NO_TIME, elapsed_s, moment_s
+from wattlease.sizing.runaways import JobLengths
 
 NO_NODES = "None assigned"
 NOT_COUNTED = ": steps, with ids such as 12.0, and rows with no start do not count"
@@ -53,6 +54,8 @@ class _PastJob(NamedTuple):
     submit_s: float
     start_s: float
     end_s: float
+    has_ended: bool
+    """If not, `end_s` is infinite, or else as far as it had come when the file was made."""
     servers: str | int
     cpus: int
     terms: PastTerms
@@ -77,6 +80,8 @@ class JobHistory:
     """
     unknown_servers: tuple[str, ...] = ()
     """Some of the names that the site file lacks."""
+    notes: tuple[str, ...] = ()
+    """On jobs whose length is hard to believe."""
 
     def running_at_any(self, moments_s: Floats) -> "JobHistory":
         """`moments_s` are in order."""
@@ -85,12 +90,16 @@ class JobHistory:
         return replace(self, **{name: getattr(self, name)[rows] for name in arrays})
 
 
-def read_history(path: Path, file: BinaryIO, site: Site, zone: tzinfo) -> JobHistory:
+def read_history(
+    path: Path, file: BinaryIO, site: Site, zone: tzinfo, keep_runaways: bool = False
+) -> JobHistory:
     """`zone` is that of the times that name none. A `ValueError` gives the line and the cause."""
     try:
         sheet = open_sheet(path, file)
         reader = _RowReader(sheet, site, zone)
-        history = _gathered(reader.jobs(path))
+        # In a list that no scheduler wrote, whoever left an end empty meant it.
+        by_scheduler = not {"id", "names"}.isdisjoint(sheet.columns)
+        history = _gathered(reader.jobs(path), keep_runaways or not by_scheduler)
     except (OSError, EOFError, zlib.error) as error:
         raise SiteFileError(path, None, f"cannot be read: {error}") from error
     unknown = tuple(sorted(reader.unknown_servers))
@@ -100,9 +109,11 @@ def read_history(path: Path, file: BinaryIO, site: Site, zone: tzinfo) -> JobHis
     return replace(history, unknown_servers=unknown)
 
 
-def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
+def _gathered(jobs: Iterator[_PastJob], keep_runaways: bool) -> JobHistory:
     """Exports that were joined list a job twice, and the earlier may not know its end."""
     numbers, ends_s, servers, terms = array("d"), array("d"), [], []
+    ids: list[str] = []
+    ended: list[bool] = []
     rows: dict[tuple[str, float, str | int], int] = {}
     for job in jobs:
         row = rows.setdefault((job.id, job.start_s, job.servers), len(ends_s))
@@ -113,18 +124,22 @@ def _gathered(jobs: Iterator[_PastJob]) -> JobHistory:
             and (isinstance(job.servers, str) or len({ends_s[row], job.end_s} - {inf}) < 2)
         ):
             ends_s[row] = max({ends_s[row], job.end_s} - {inf}, default=inf)
+            ended[row] |= job.has_ended
             continue
         numbers.extend((job.submit_s, job.start_s, job.cpus))
         ends_s.append(job.end_s)
         servers.append(job.servers)
         terms.append(job.terms)
+        ids.append(job.id)
+        ended.append(job.has_ended)
     (submit_s, start_s, cpus), end_s = np.array(numbers).reshape(-1, 3).T, np.array(ends_s)
-    order = np.argsort(start_s, kind="stable")
+    lengths = JobLengths(ids, start_s, end_s, np.array(ended, bool))
+    kept = np.flatnonzero(~lengths.runaways | keep_runaways)
+    order = kept[np.argsort(start_s[kept], kind="stable")]
     places, its_terms = (np.fromiter(x, object, len(x))[order] for x in (servers, terms))
-    span_s = float(end_s.min(initial=inf)), float(submit_s.max(initial=-inf))
-    return JobHistory(
-        start_s[order], end_s[order], places, cpus[order].astype(int), its_terms, span_s
-    )
+    span_s = float(end_s[kept].min(initial=inf)), float(submit_s.max(initial=-inf))
+    columns = start_s[order], end_s[order], places, cpus[order].astype(int), its_terms
+    return JobHistory(*columns, span_s, notes=tuple(lengths.notes(keep_runaways)))
 
 
 class _RowReader:
@@ -208,7 +223,10 @@ class _RowReader:
             if not self._have_clocks.get(column) and text.lower() not in NO_TIME:
                 self._have_clocks[column] = not re.fullmatch(r"\d{4}-\d\d-\d\d", text)
         submit_s = moment_s(submit, self._zone) or start_s
-        return _PastJob(id, submit_s, start_s, end_s, place, _cpus(cpus), self._terms(*terms))
+        has_ended = end.lower() not in NO_TIME if "end" in self._sheet.columns else end_s < inf
+        return _PastJob(
+            id, submit_s, start_s, end_s, has_ended, place, _cpus(cpus), self._terms(*terms)
+        )
 
     def _is_step(self, id: str, by_sacct: bool) -> bool:
         """A spreadsheet may write job 12 as `12.0`, but not below a row for job 12."""

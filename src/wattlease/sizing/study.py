@@ -235,6 +235,7 @@ class Study:
         return sorted(teams, key=lambda each: (-each.server_hours_an_event, each.team))
 
     def _notes(self, history: JobHistory, hours_reached: int) -> Iterator[str]:
+        yield from history.notes
         if unknown := history.unknown_servers:
             named = ", ".join(name[:80] for name in unknown[:3])
             yield f"Left out {len(unknown):,} servers that the site file lacks, such as {named}."

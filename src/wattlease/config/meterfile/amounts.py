@@ -6,13 +6,15 @@ from typing import get_args
 
 from wattlease.config.contract_file import MeterTerms, MeterUnit
 from wattlease.config.meterfile.cells import is_number
+from wattlease.config.meterfile.factors import NUMERALS, has_factor
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.meterfile.sheet import SAMPLED_ROWS, MeterSheet, words_of
 
 _SPELLED = {unit.lower(): unit for unit in get_args(MeterUnit)}
 _UNIT = re.compile(
-    r"(?:(?<![^\W\d_])|(?-i:(?<=[a-z])(?=[KM])))"  # A word begins, perhaps as in `ImportKWh`.
-    r"(?:([km])[ _]?)?(w)(?:h ?/ ?h|[-\u00b7. _]?(h)(?:rs?|ours?)?)?(?![^\W\d_])",
+    # A word begins, perhaps as in `ImportKWh`.
+    rf"(?:(?<![^\W\d_{NUMERALS}])|(?-i:(?<=[a-z])(?=[KM])))"
+    r"(?:([km])[ _]?)?(w)(?:h ?/ ?h|[-\u00b7. _]?(h)(?:rs?|ours?)?)?(?!(?!x\d)[^\W\d_])",
     re.IGNORECASE,
 )
 _NOT_ACTIVE = re.compile(r"[km]var?h?(?![^\W\d_])", re.IGNORECASE)
@@ -91,7 +93,11 @@ def units_by_line(sheet: MeterSheet, heading: str, terms: MeterTerms) -> dict[in
     if _NOT_ACTIVE.search(heading):
         raise MeterFileError(f"{heading[:40]!r} is not in kW or kWh", sheet.header_line)
     place = None if units_in(heading) else _unit_place(sheet)
-    stated = units_in(heading) or _noted_units(sheet)
+    notes = _notes_on_units(sheet)
+    stated = units_in(heading) or {unit for text in notes.values() for unit in units_in(text)}
+    in_column = [] if place is None else [(line, cells[place]) for line, cells in sheet.rows]
+    for line, text in ((sheet.header_line, heading), *notes.items(), *in_column):
+        _check_unscaled(text, line, terms)
     if place is None:
         unit = _one_unit(stated, terms, sheet.header_line)
         return {line: unit for line, _ in sheet.rows}
@@ -117,11 +123,18 @@ def _unit_place(sheet: MeterSheet) -> int | None:
     return next(iter(places), None)
 
 
-def _noted_units(sheet: MeterSheet) -> set[str]:
-    """Only a note about units counts. `Agreed capacity: 40 MW` says nothing of the readings."""
-    texts = (" ".join(cells) for _, cells in sheet.notes)
-    telling = (x for x in texts if words_of(x) & {*_UNIT_WORDS, "values", "readings", "werte"})
-    return {unit for text in telling for unit in units_in(text)}
+def _notes_on_units(sheet: MeterSheet) -> dict[int, str]:
+    """By line. `Agreed capacity: 40 MW` says nothing of the readings."""
+    texts = {line: " ".join(cells) for line, cells in sheet.notes}
+    telling = {*_UNIT_WORDS, "values", "readings", "werte"}
+    return {line: text for line, text in texts.items() if words_of(text) & telling}
+
+
+def _check_unscaled(text: str, line: int, terms: MeterTerms) -> None:
+    """`kWh x 1000` may be a reading's worth or what was done to it, so the contract must say."""
+    if not terms.multiplier and has_factor(text) and not _NOT_ACTIVE.search(text):
+        setting = "multiplier = 1000 if a reading of 1 is 1000 of that unit, or to the true factor"
+        raise MeterFileError(f"{text[:60]!r} may put a factor on its unit", line, setting)
 
 
 def _one_unit(stated: set[str], terms: MeterTerms, line: int) -> str:

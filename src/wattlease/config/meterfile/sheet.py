@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from wattlease.config.meterfile.cells import is_number, stamp_of
+from wattlease.config.meterfile.factors import has_factor, without_factor
 from wattlease.config.meterfile.readings import MeterFileError
 from wattlease.config.sitefile.sheets import DELIMITERS, Row, sheet_rows
 from wattlease.model.names import folded
@@ -121,7 +122,7 @@ def _header(above: list[Row], first_line: int) -> Row:
 
 
 def _is_units(cells: list[str]) -> bool:
-    return all(map(_UNIT_ALONE.fullmatch, cells))
+    return all(_UNIT_ALONE.fullmatch(without_factor(x) if has_factor(x) else x) for x in cells)
 
 
 def _chosen(sheet: MeterSheet, only: Mapping[str, str]) -> MeterSheet:
