@@ -206,6 +206,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.
+- [dsx-replays](dsx-replays.md): what a message with a reused signature may do by default.
 - [untidy-histories](untidy-histories.md): runaway jobs in a plan, and factors on a meter's unit.
 - [dnp3](dnp3.md): the choice of library; success only after the commit; setpoints that come late.
 - [openadr-servers](openadr-servers.md): when silence cancels an event; registration on other servers.

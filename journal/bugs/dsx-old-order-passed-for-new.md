@@ -12,4 +12,4 @@
 
 **Cost.** One small write for each message. A sender whose ES256 is deterministic needs `"obey"`, or its second lift is refused.
 
-**What is left.** To refuse every reuse by default would drop the honest orders of a sender that signs the same data alike, as all RS256 senders do. Their second "60 MW from now" and a replay of the first are the same bytes, so no adapter can tell them apart. `tests/known/test_dsx_replays.py` shows it.
+**What is left.** To refuse every reuse by default would drop the honest orders of a sender that signs the same data alike, as all RS256 senders do. Their second "60 MW from now" and a replay of the first are the same bytes, so no adapter can tell them apart. [A later change](../dsx-replays.md) made `lower` the default for RS256 too.

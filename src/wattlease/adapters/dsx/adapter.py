@@ -18,13 +18,7 @@ from wattlease.adapters.dsx.replays import ReplayGuard
 from wattlease.adapters.dsx.settings import DsxSettings
 from wattlease.adapters.dsx.signing import FlexKeys
 from wattlease.adapters.dsx.state_file import FlexState
-from wattlease.adapters.dsx.timeline import (
-    FeedTimeline,
-    LoadTarget,
-    NumberedLimit,
-    TargetOrigin,
-    is_looser,
-)
+from wattlease.adapters.dsx.timeline import FeedTimeline, LoadTarget, NumberedLimit, TargetOrigin
 from wattlease.client.asynchronous import ApiError
 from wattlease.system.logs import Log
 
@@ -100,14 +94,7 @@ class DsxAdapter:
             waker.set()
         try:
             command = messages.read_command(topic, payload, self.keys, now_s)
-            ours = {tag: new for tag in self._timelines if (new := command.for_feed(tag))}
-            changed = {
-                tag: timeline
-                for tag, new in ours.items()
-                if (timeline := self._timelines[tag].taking(new, now_s)) is not self._timelines[tag]
-            }
-            loosens = (is_looser(new, self._timelines[tag], now_s) for tag, new in changed.items())
-            self._replays.admit(command, changes=bool(changed), loosens=any(loosens))
+            changed = self._replays.admitted(command, self._timelines, now_s)
         except ValueError as error:
             self.log("message_refused", topic=topic, why=str(error)[:LONGEST_CAUSE])
             return None
@@ -121,6 +108,7 @@ class DsxAdapter:
             self._newly_set.update(changed)
             self._reported_s = -math.inf
         else:
+            ours = any(map(command.for_feed, self._timelines))
             why = "it is a repeat, or too late" if ours else "it names no feed of dsx.feeds"
             self.log("message_ignored", id=command.origin.id, why=why)
         return command.origin.time_us / 1e6

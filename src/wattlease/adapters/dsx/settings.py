@@ -30,8 +30,8 @@ class DsxSettings(Struct, frozen=True):
     token_file: str | None = None
     key_id: Name | None = None
     """The `kid` of our signatures. By default it is `agent`."""
-    reused_signatures: ReusePolicy | None = None
-    """By default `lower` for ES256, and `obey` for RS256, which signs the same data alike."""
+    reused_signatures: ReusePolicy = "lower"
+    """Not `refuse`, which would drop the second of two alike cuts that RS256 has signed."""
 
 
 def read(site: Site) -> DsxSettings:

@@ -19,7 +19,6 @@ LEAST_RSA_BITS = 2048
 
 class SignedData(NamedTuple):
     data: bytes
-    algorithm: str
     fingerprint: bytes
     """The start of its signature. Anyone can change the second half of an ES256 one."""
 
@@ -43,7 +42,7 @@ class FlexKeys:
         for key in self._senders.get(sender, ()):
             with suppress(PyJWTError):
                 parts = self._jws.decode_complete(signed, key, [key.algorithm_name])
-                return SignedData(parts["payload"], key.algorithm_name, parts["signature"][:16])
+                return SignedData(parts["payload"], parts["signature"][:16])
         raise ValueError(f"its data is not signed by a key that dsx.senders gives for {sender!r}")
 
 

@@ -5,7 +5,7 @@ the time in the message, so the order of arrival does not matter. Times are Unix
 infinite limit is no limit.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 from math import inf
 from uuid import UUID
@@ -168,13 +168,24 @@ class FeedTimeline(Struct, frozen=True):
 
 def is_looser(new: FeedTimeline, old: FeedTimeline, now_s: float) -> bool:
     """Whether it allows more at any moment from now on."""
+    return any(ours.limit_mw > was.limit_mw for ours, was in _side_by_side(new, old, now_s))
+
+
+def no_looser(new: FeedTimeline, old: FeedTimeline, now_s: float) -> list[LoadTarget]:
+    """The parts of its new targets that allow no more than `old` does."""
+    pairs = _side_by_side(new, old, now_s)
+    return [x for x, was in pairs if x.origin != was.origin and x.limit_mw <= was.limit_mw]
+
+
+def _side_by_side(
+    new: FeedTimeline, old: FeedTimeline, now_s: float
+) -> Iterator[tuple[LoadTarget, LoadTarget]]:
+    """For each stretch in which neither changes: the new target, cut to it, and the old one."""
     news, olds = new.since(now_s), old.since(now_s)
     while news and olds:
-        if news[0].limit_mw > olds[0].limit_mw:
-            return True
-        end_s = min(news[0].end_s, olds[0].end_s)
+        start_s, end_s = max(news[0].start_s, olds[0].start_s), min(news[0].end_s, olds[0].end_s)
+        yield replace(news[0], start_s=start_s, end_s=end_s), olds[0]
         news, olds = (x[1:] if x[0].end_s == end_s else x for x in (news, olds))
-    return False
 
 
 def _overlaid(
