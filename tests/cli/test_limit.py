@@ -26,7 +26,7 @@ def test_a_booking_has_no_times_of_its_own_so_that_it_can_be_run_again(run, clus
         (f"{BOOK} --default 30MW", "give both --default and --after"),
         (f"{BOOK} --default 20MW --after 1m", "--default must not be under --floor"),
         (f"{BOOK} --from +2h --until +1h", "--until must be after --from"),
-        (f"{BOOK} --within 48h", "--within: Expected a number <= 86400"),
+        (BOOK.replace("4s", "48h"), "--within: Expected a number <= 86400"),
         ("limit set feed 30", "has no unit"),
     ],
 )

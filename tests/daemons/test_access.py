@@ -165,7 +165,7 @@ def test_nodes_enrol_once_through_a_leaders_death_and_then_serve(site):
         ("store", "s0", "--state", "s0/state"),
         ("agent", "n0", "--state", "n0", "--watchdog", "n0/watchdog"),
     ):
-        site.start(role, name, "--site", f"{name}/site.toml", "--keys", f"{name}/keys", *more)
+        site.start(role, name, *more, site=f"{name}/site.toml", keys=f"{name}/keys")
     wait_for(lambda: site.operator.nodes().items[0].heard_s is not None)
     wait_for(lambda: site.operator.status().stores[0].up)
     enrolled = [it.subject for it in site.operator.audit().items if it.action == "node enrolled"]
@@ -184,7 +184,7 @@ def test_a_server_and_a_relay_that_are_added_to_a_running_site_enrol_and_report(
     for line in site.run("enrolment create n2 r2 --each").splitlines():
         name, token = line.split()
         site.run(f"enrol {api} --token {token} --name {name} --keys {name} --site {name}.toml")
-    site.start("relay", "r2", "--site", "r2.toml", "--keys", "r2")
+    site.start("relay", "r2", site="r2.toml", keys="r2")
     state = ("--state", "state", "--watchdog", "state/watchdog")
-    site.start("agent", "n2", "--site", "n2.toml", "--keys", "n2", *state)
+    site.start("agent", "n2", *state, site="n2.toml", keys="n2")
     wait_for(lambda: [it.name for it in site.operator.nodes().items if it.heard_s] == ["n2"])

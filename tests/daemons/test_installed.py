@@ -42,9 +42,9 @@ class Cluster:
     def command(self, words):
         subprocess.run([*WATTLEASE, *words.split()], cwd=self.folder, check=True)
 
-    def start(self, role, name, *options):
+    def start(self, role, name, *options, site="site.toml", keys=None):
         command = light(role) if role in ("agent", "guard") else [*WATTLEASE, "run", role]
-        command += ["--site", "site.toml", "--keys", self.secrets.node_folder(name), *options]
+        command += ["--site", site, "--keys", keys or self.secrets.node_folder(name), *options]
         with (self.folder / f"{role}-{name}.log").open("w") as log:
             self.processes[role, name] = subprocess.Popen(command, cwd=self.folder, stderr=log)
 
