@@ -6,13 +6,14 @@ from datetime import UTC, datetime, timedelta
 from functools import partial
 from itertools import groupby
 from operator import itemgetter
+from statistics import fmean
 from typing import TypeVar
 
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
 from wattlease.ledger.figures import counted_from_w, figures_of
 from wattlease.ledger.points import points_of
-from wattlease.ledger.programmes import adds_up, sold_w
+from wattlease.ledger.programmes import adds_up, sold_drops, sold_w
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
 from wattlease.ledger.standing_views import stated_limits
@@ -182,7 +183,6 @@ def _hour_view(hour: Hour) -> HourView:
 
 def _stated(event: EventRecord) -> StatedEvent:
     figures = event.figures or figures_of(event, points_of(event), still_open=not event.closed)
-    own_w = max(counted_from_w(event) - event.stacked_w - event.owed_w, 0.0)
     return StatedEvent(
         id=event.request.id,
         reserve=event.reserve,
@@ -190,9 +190,30 @@ def _stated(event: EventRecord) -> StatedEvent:
         due=event.due,
         end=max(event.end, event.due),
         verdict=verdict_of(event),
-        owed_mw=event.sold_mw[-1][1] if event.sold_mw else own_w / 1e6,
+        owed_mw=_mean_drop_mw(event),
         delivered_mwh=figures.delivered_mwh,
     )
+
+
+def _mean_drop_mw(event: EventRecord) -> float:
+    """Each drop counts for as long as it was owed. A window that never opened has its last."""
+
+    def own_mw(owed_w: float) -> float:
+        return max(counted_from_w(event) - event.stacked_w - owed_w, 0.0) / 1e6
+
+    if event.sold_mw:
+        last_mw = event.sold_mw[-1][1]
+        parts = [(x.drop_mw or 0.0, x.until - x.since) for x in _fired(event)]
+    else:
+        # `stacked_w` is of the last terms. Earlier ones may have been stacked on more or less.
+        sold_mw = {x.since: x.drop_w / 1e6 for x in sold_drops(event)} if event.steps else {}
+        last_mw = own_mw(event.owed_w)
+        parts = [
+            (sold_mw.get(since, own_mw(w)), until - since) for since, until, w in event.spans()
+        ]
+    if not parts:
+        return last_mw
+    return fmean([mw for mw, _ in parts], [span.total_seconds() for _, span in parts])
 
 
 def _stated_terms(event: EventRecord, buyers: set[str]) -> StatedTerms:

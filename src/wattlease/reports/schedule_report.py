@@ -1,18 +1,18 @@
 """A schedule's report, as a page and as CSV. Each interval also has an event's report."""
 
-from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import astuple
 
 from wattlease.model.schedule_views import BookedInterval, ScheduleView
 from wattlease.reports.event_report import asset, csv_text, template
+from wattlease.reports.tally import tally
 
 
 def page(schedule: ScheduleView) -> str:
     return template("schedule.jinja").render(
         schedule=schedule,
-        verdicts=Counter(interval.verdict for interval in schedule.booked),
+        tally=tally(interval.verdict for interval in schedule.booked),
         delivered_mwh=sum(interval.delivered_mwh or 0.0 for interval in schedule.booked),
         style=asset("base.css"),
     )

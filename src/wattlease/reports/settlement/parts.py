@@ -8,14 +8,17 @@ from wattlease.reports.event_report import asset, csv_text, template
 from wattlease.reports.settlement.intervals import SettledInterval
 from wattlease.reports.settlement.month import SettledMonth, total
 from wattlease.reports.statement import events_csv, reserves_csv
+from wattlease.reports.tally import tally
 
 
 def page(month: SettledMonth) -> str:
+    settled = {name for run in month.runs for name in run.events}
     return template("settlement.jinja").render(
         month=month,
         statement=month.statement,
         contract=month.contract,
         verdicts={event.id: event.verdict for event in month.statement.events},
+        tally=tally(event.verdict for event in month.statement.events if event.id in settled),
         total=total,
         local=partial(datetime.fromtimestamp, tz=month.contract.zone),
         style=asset("base.css") + asset("settlement.css"),
