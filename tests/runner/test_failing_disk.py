@@ -48,17 +48,17 @@ def hung(disk, token=9):
 @pytest.mark.parametrize("fault", [dead, hung])
 def test_a_paused_job_is_resumed_and_paused_again(yard, how, fault):
     server = WaryServer(yard, how)
-    pause(runner := server.runner)
+    server.hold()
     eventually(server.is_held)
     with fault(server.disk):
-        assert scan(runner).paused
-        runner.resume()
-        assert not scan(runner).paused
+        assert server.is_told_to_hold()
+        server.hold(False)
+        assert not server.is_told_to_hold()
         eventually(server.is_free)
-        pause(runner)
+        server.hold()
         eventually(server.is_held)
-    runner.resume()
-    eventually(lambda: not scan(runner).paused and server.is_free())
+    server.hold(False)
+    eventually(lambda: not server.is_told_to_hold() and server.is_free())
 
 
 def test_a_job_that_pauses_between_its_steps_does_so_while_its_status_cannot_be_written(yard):

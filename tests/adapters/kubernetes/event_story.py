@@ -186,7 +186,7 @@ class EventStory:
 
         def is_measured() -> bool:
             status = client.status()
-            return status.steady and all(each.jobs_measured == each.jobs for each in status.stops)
+            return status.steady and all(each.lag_s is not None for each in status.throttles)
 
         eventually(lambda: time.sleep(0.5) or is_measured(), 180)
         time.sleep(BASELINE_S)

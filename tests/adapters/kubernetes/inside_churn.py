@@ -49,7 +49,7 @@ class Churn:
 
         def is_measured():
             status = client.status()
-            return status.steady and all(each.jobs_measured == each.jobs for each in status.stops)
+            return status.steady and all(each.lag_s is not None for each in status.throttles)
 
         eventually(lambda: time.sleep(0.5) or is_measured(), 240)
         time.sleep(BASELINE_S)

@@ -130,5 +130,5 @@ def test_the_gang_goes_on_in_slices_to_the_result_of_an_undisturbed_run(story):
 
 
 def test_no_pod_is_left_frozen(story):
-    eventually(lambda: all(x.action != "paused" for x in story.box.client.jobs().items), 60)
+    eventually(lambda: all(x.action == "none" for x in story.box.client.jobs().items), 60)
     eventually(lambda: not any(time.sleep(0.1) or story.frozen_now() for _ in range(25)))

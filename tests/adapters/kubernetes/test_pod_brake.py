@@ -12,8 +12,7 @@ import pytest
 import trustme
 
 from tests.adapters.kubernetes.test_kubelet_grace import kubelet
-from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, pod
-from tests.adapters.kubernetes.test_whole_offer import ended_by_its_kubelet
+from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, ended_by_its_kubelet, pod
 from tests.runner.harness import eventually
 from wattlease.kube.logins import log_in
 from wattlease.model.jobs import Tenants

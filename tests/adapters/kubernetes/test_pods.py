@@ -10,7 +10,7 @@ from tests.adapters.slurm.fakes import EPOCH, site_with
 from wattlease.adapters.kubernetes.settings import kubernetes_settings
 from wattlease.adapters.kubernetes.tenants import NodeTenants, PodReader, Processors
 from wattlease.kube.logins import log_in
-from wattlease.kube.objects import Pod
+from wattlease.kube.objects import Pod, PodCondition
 from wattlease.kube.pods import gang_of, objection
 from wattlease.model.lever import LEAST_RUN
 from wattlease.model.ports import SchedulerError
@@ -48,6 +48,11 @@ def pod(name="p", node="g1", gpus=1, container=(), spec=(), status=(), **metadat
         "status": {"containerStatuses": [{"state": {"running": {"startedAt": STARTED}}} | state]},
     }
     return msgspec.convert(fields, Pod)
+
+
+def ended_by_its_kubelet(it):
+    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
+    return replace(it, status=replace(it.status, conditions=(ended,)))
 
 
 class Registrations:

@@ -6,9 +6,16 @@ The adapter and the nodes' rules say which pods are sliced. A simulated site the
 import pytest
 from msgspec.structs import replace
 
-from tests.adapters.kubernetes.test_pods import PROBED, STARTED, USUAL, Registrations, owned, pod
+from tests.adapters.kubernetes.test_pods import (
+    PROBED,
+    STARTED,
+    USUAL,
+    Registrations,
+    ended_by_its_kubelet,
+    owned,
+    pod,
+)
 from tests.control.jobs.test_shared_servers import SERVERS, amendment, shared_site
-from wattlease.kube.objects import PodCondition
 from wattlease.kube.pods import objection
 
 
@@ -40,11 +47,6 @@ def test_the_whole_offer_is_kept_while_a_large_gang_of_pods_is_being_deleted():
 def restarted(it):
     crashed = {"ready": False, "started": False, "lastState": {"terminated": {}}}
     return replace(it, status=pod(status=crashed).status)
-
-
-def ended_by_its_kubelet(it):
-    ended = PodCondition("DisruptionTarget", "True", "TerminationByKubelet")
-    return replace(it, status=replace(it.status, conditions=(ended,)))
 
 
 @pytest.mark.full
