@@ -114,11 +114,13 @@ def test_a_slurm_job_that_a_quota_would_not_do_for_is_sliced(tree, yard, node, s
     id, cgroup = slurm_job(tree, node)
     runner = yard.runner("shared")
     runner.launch(yard.start(JobSpec("w", external=f"slurm:{id}")))
+    eventually(lambda: not scan(runner).throttle_stops)
     throttle(runner)
     step = cgroup.child("step_0")
     joining = "".join(f"echo $$ > {x}/cgroup.procs; " for x in (step.path, step.accounts) if stray)
     rank = node.start("/bin/sh", "-c", joining + WORK, SLURM_JOB_ID=id, **stray)
     eventually(lambda: scan(runner) and rank in node.stopped() and cores(cgroup) is None)
+    eventually(lambda: scan(runner).throttle_stops)
 
 
 def test_only_pods_that_allow_it_get_one_and_a_new_container_can_have_its_limit(tree, tmp_path):

@@ -105,6 +105,7 @@ class Throttler:
             return False
         ready = device.is_ready() and now >= self._given_up_until
         self._traits = leases.NO_THROTTLE * (not ready) + leases.PULSES * device.pulses()
+        self._traits += leases.STOPS * bool(rank and rank.throttle_stops)
         self._least, self._shared = (rank.least_share, rank.shared) if rank else (1.0, False)
         try:
             found = device.share()

@@ -118,6 +118,8 @@ class Rank(Struct, gc=False):
     """The deepest throttle that its job allows."""
     shared: bool = False
     """It stands for several tenants, of which a throttle may slow only some."""
+    throttle_stops: bool = False
+    """A throttle might stop it, if only for moments, and the site allows that only in an event."""
 
 
 class LocalCheckpoint(Struct, frozen=True):

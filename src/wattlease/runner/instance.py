@@ -87,6 +87,11 @@ class Instance:
             self._slicing.attend(wake=True)
             Quotas(self.folder.quotas).release()
 
+    def _throttle_stops(self) -> bool:
+        if self._slices is None or self._slices.probe_by_slices:
+            return False
+        return not (self.record.cpu_cgroup or exists(self._slicing.by_quota))
+
     def _is_frozen(self) -> bool:
         return self.record.pause == "freeze" and self.folder.paused.exists()
 
@@ -155,6 +160,7 @@ class Instance:
             wants_save=status.wants_save,
             least_share=record.least_share,
             shared=record.shared,
+            throttle_stops=self._throttle_stops(),
         )
 
     def look_in_memory(self, last: Rank) -> Rank:

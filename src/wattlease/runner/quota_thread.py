@@ -13,6 +13,8 @@ LOOK_S = 0.5
 """How soon a new cgroup gets its quota, and one that its owner has rewritten gets ours again."""
 SEARCH_REST = 20
 """Between two searches it rests at least this many times as long as a search takes."""
+FREE_LOOK_S = 10.0
+"""How often it looks whether a quota would do, while the job runs freely."""
 FINISH_S = 2.0
 
 FindCgroups = Callable[[], list[CpuCgroup] | None]
@@ -23,7 +25,7 @@ class QuotaThread:
     def __init__(self, quotas: Quotas, find: FindCgroups, share: float, bell: int) -> None:
         """It writes to `bell` whenever `holds` or `falls_short` changes."""
         self._quotas, self._find, self._bell = quotas, find, bell
-        self.holds = False
+        self.holds = self.could_hold = False
         self.falls_short = False
         """Quotas cannot slow this job, so it needs slices."""
         self._share, self._finished = share, False
@@ -48,7 +50,7 @@ class QuotaThread:
 
     def _serve(self) -> None:
         while not self._finished:
-            self._changed.wait(None if self._share == 1 and not self._search_at else LOOK_S)
+            self._changed.wait(FREE_LOOK_S if self._share == 1 and not self._search_at else LOOK_S)
             self._changed.clear()
             before = self.holds, self.falls_short
             with suppress(OSError):  # The next look tries again.
@@ -65,7 +67,8 @@ class QuotaThread:
         if (share := self._share) == 1 or self._finished:
             self._quotas.release()
             self.holds, self.falls_short, self._search_at = False, False, 0.0
+            self.could_hold = not self._finished and bool(self._find())
         else:
             took = self._quotas.hold(self._cgroups or (), share)
             self.falls_short = self._cgroups is None or not took
-            self.holds = bool(self._cgroups) and took
+            self.holds = self.could_hold = bool(self._cgroups) and took

@@ -130,11 +130,13 @@ class Slicer:
         if self._name != (name := slicer_name(self._share if gripped else 1.0)):
             _name(name)
             self._name = name
-        if self._markers() != (exists(self._slicing.gripped), exists(self._slicing.hindered)):
+        files = self._slicing.gripped, self._slicing.hindered, self._slicing.by_quota
+        if self._markers() != tuple(map(exists, files)):
             self._marker_is_wrong.set()
 
-    def _markers(self) -> tuple[bool, bool]:
-        return self._begun, self._brake.is_hindered(needs_slices=self._slices.gang)
+    def _markers(self) -> tuple[bool, bool, bool]:
+        hindered = self._brake.is_hindered(needs_slices=self._slices.gang)
+        return self._begun, hindered, bool(self._quotas and self._quotas.could_hold)
 
     def _keep_marking(self) -> None:
         """In a thread, since a rename can wait seconds for a busy disk while the job is stopped."""

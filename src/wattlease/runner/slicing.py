@@ -41,6 +41,7 @@ class Slices(Struct, frozen=True):
     server: str
     trust_clock: bool
     clock_error_s: float
+    probe_by_slices: bool = False
 
     def position_s(self, calendar_s: float) -> float:
         """The time since the last slice began. The phase follows from the name alone."""
@@ -61,6 +62,8 @@ class Slicing:
         self.loose = folder.private_memory / "loose"
         self.hindered = folder.private_memory / "hindered"
         """A slicer knows that it could not slow the job."""
+        self.by_quota = folder.private_memory / "by-quota"
+        """A slicer has found that a quota would do for the job."""
         self._dismissed = folder.private_memory / "dismissed"
         self._share = ShareFile(folder.share)
         # A slicer holds one open and waits on it, so one write both finds and wakes the slicer.
@@ -101,11 +104,12 @@ class Slicing:
         found = [self._ring(bell, wake) or self._start(bell) for bell in self._bells]
         return any(found)
 
-    def mark(self, gripped: bool, hindered: bool = False) -> None:
+    def mark(self, gripped: bool, hindered: bool = False, by_quota: bool = False) -> None:
         markers = self.loose, self.gripped
         with suppress(OSError):
             flip(markers[not gripped], markers[gripped])
-            self.hindered.touch() if hindered else self.hindered.unlink(missing_ok=True)
+            for marker, wanted in ((self.hindered, hindered), (self.by_quota, by_quota)):
+                marker.touch() if wanted else marker.unlink(missing_ok=True)
 
     def owns(self, bell: int) -> bool:
         """Whether this open file is one of the folder's bells, as it is unless that is lost."""

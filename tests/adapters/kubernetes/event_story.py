@@ -52,7 +52,7 @@ def sections(folder: Path) -> dict:
         (folder / f"{name}.conf").symlink_to(Path(os.environ["D"], f"n{number}.conf"))
     paths = {"kubeconfig": f"{folder}/{{server}}.conf", "pod_cgroup_root": "/{server}"}
     kubernetes = {"namespaces": {"batch": {}}, "kubelet_grace_s": KUBELET_GRACE_S}
-    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False}}
+    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False, "probe_by_slices": True}}
 
 
 def mounting(*folders: str | Path) -> tuple[dict, dict]:

@@ -594,7 +594,7 @@ def test_granted_jobs_keep_to_their_own_reservations_and_out_of_others(yard):
 def adapted_site(yard, logs: Path) -> Iterator[tuple[Sandbox, RealSlurm, list[str]]]:
     """A real cluster, a real Slurm on its servers, and the command that starts the adapter."""
     rules = {"default": {"pause": "freeze", "weight": 1000}}
-    sections = {"slurm": rules, "jobs": gang_ports() | {"cgroups": False}}
+    sections = {"slurm": rules, "jobs": gang_ports() | {"cgroups": False, "probe_by_slices": True}}
     # A gang is sliced only if its pulse is a small part of the ramp limit.
     scenario = parse(SCENARIO.replace("ramp_mw_per_s = 0.02", "ramp_mw_per_s = 0.05"))
     with Sandbox(scenario, logs, Options(real_jobs=True, sections=sections)) as box:

@@ -71,6 +71,7 @@ class ThrottleProber:
         soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
         # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
         soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
+        soon &= units.tally(view.flags & leases.STOPS != 0) == 0
         able = soon & (units.tally(~ready) == 0)
         self._due = bool((soon & doubted[types] & (starting | able)).any())
         if waits:
