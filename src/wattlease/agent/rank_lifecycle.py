@@ -66,6 +66,13 @@ class RankLifecycle:
         return held.token if held else 0
 
     @property
+    def least_w(self) -> float:
+        """The level that keeps the least speed of the job that is here, or on its way."""
+        if self.rank:
+            return self.rank.least_w
+        return self._start.floor.level_w if self._start else 0.0
+
+    @property
     def running(self) -> bool:
         rank = self.rank
         return rank is not None and not rank.paused and rank.exit_code is None

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 JOBS_SHOWN = 3
 CURES = {
     "full_speed": "it runs at full speed, and should allow caps and throttles",
+    "least_speed": "it has a least speed, and should allow a lower one",
     "never_paused": "it may never be paused, and should allow a throttle",
     "too_large": "its servers can only throttle in pulses, and it is too large for that",
     "unmeasured": "its throttle has yet to be measured, at a quiet time with room in the ramp",

@@ -9,7 +9,7 @@ A throttle acts in about 0.2 s and a cap in about 2 s. journal/one-lever.md has 
 """
 
 from math import ceil
-from typing import Any
+from typing import Any, NamedTuple
 
 from wattlease.model.jobs import JobSpec
 from wattlease.model.minute_ramp import MINUTE_S
@@ -51,7 +51,7 @@ def is_worth_timing(draw_w: Any, idle_w: Any, ratings: Ratings) -> Any:
 
 
 def least_share(spec: JobSpec) -> float:
-    """The deepest throttle that a job allows. 1 allows none."""
+    """The deepest throttle that a job allows, but for its `speed_floor`. 1 allows none."""
     if spec.pause == "never" or spec.full_speed:
         return 1.0
     if spec.pause != "slice":
@@ -59,6 +59,32 @@ def least_share(spec: JobSpec) -> float:
     if spec.least_run is None:
         return LEAST_RUN
     return min(max(spec.least_run * STATED_MARGIN, LEAST_SHARE), 1.0)
+
+
+class SpeedFloor(NamedTuple):
+    """What keeps a job at its `least_speed`. Both are 0 for a job that has none."""
+
+    level_w: float = 0.0
+    """No order, lapse or guard takes its servers under this level."""
+    share: float = 0.0
+    """The throttle at that level, which is 1 if the level is a cap."""
+
+
+def speed_floor(spec: JobSpec, site: Site) -> SpeedFloor:
+    """At the top of its declared swing, where a cap costs it most. journal/least-speed.md."""
+    if spec.least_speed is None:
+        return SpeedFloor()
+    workload = site.workload_named[spec.workload]
+    kind, slowdown = site.type_named[workload.server_type], workload.slowdown
+    span_w = max(min(workload.busy_w * (1 + workload.swing), kind.peak_w) - kind.idle_w, 1.0)
+    capped_speed = min((kind.min_cap_w - kind.idle_w) / span_w, 1.0) ** slowdown
+    if capped_speed < spec.least_speed:
+        cap_w = ceil(kind.idle_w + span_w * spec.least_speed ** (1 / slowdown))
+        return SpeedFloor(min(cap_w, kind.peak_w), 1.0)
+    needed = (spec.least_speed / capped_speed) ** (1 / THROTTLE_SLOWDOWN)
+    # The margin also keeps the share from being `LEAST_RUN`, which would let the job dip.
+    share = min(ceil(max(needed, least_share(spec)) * 1000) / 1000 * STATED_MARGIN, 1.0)
+    return SpeedFloor(floor_w(kind, share), share)
 
 
 def may_dip(least_share: Any) -> Any:

@@ -116,6 +116,8 @@ class Rank(Struct, gc=False):
     wants_save: bool = False
     least_share: float = 1.0
     """The deepest throttle that its job allows."""
+    least_w: float = 0.0
+    """The level that keeps its job's least speed, or 0."""
     shared: bool = False
     """It stands for several tenants, of which a throttle may slow only some."""
     throttle_stops: bool = False

@@ -47,7 +47,13 @@ class LeaderlessFall(Struct):
 
 
 HolderCause = Literal[
-    "full_speed", "never_paused", "too_large", "unmeasured", "no_throttle", "slow_pause"
+    "full_speed",
+    "least_speed",
+    "never_paused",
+    "too_large",
+    "unmeasured",
+    "no_throttle",
+    "slow_pause",
 ]
 """The last is only in refusals that were logged before format 7."""
 

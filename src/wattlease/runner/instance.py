@@ -159,6 +159,7 @@ class Instance:
             went_back=status.went_back,
             wants_save=status.wants_save,
             least_share=record.least_share,
+            least_w=record.least_w,
             shared=record.shared,
             throttle_stops=self._throttle_stops(),
         )
@@ -197,6 +198,9 @@ class RankInMemory:
         if self._known is None or self._known.record != found[0]:
             self._known = Instance(*found, self._server, self._calendar)
         return self._known
+
+    def least_w(self) -> float:
+        return instance.record.least_w if (instance := self.find()) else 0.0
 
     def pause(self) -> InstanceRecord | None:
         """The rank, if it ran until now."""

@@ -55,7 +55,8 @@ SHARED = 15
 NOTED_CAP, NOTED_TAPER = 16, 17
 NOTED_TOKEN, NOTED_LEFT = 18, 19
 ASKED_SHARE, THROTTLE_FAIL_RATE = 20, 21
-REALS = 22
+LEAST_W = 22
+REALS = 23
 
 UP, OFF, BOOTING = range(3)
 
@@ -97,6 +98,7 @@ class SimLaunch(Struct, frozen=True, array_like=True):
     shared: bool = False
     """These three are what its runner tells its agent."""
     least_speed: float = 0.0
+    least_w: float = 0.0
 
 
 class Ending(Struct, frozen=True):

@@ -6,6 +6,7 @@ from math import inf
 from msgspec import Struct
 
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import SpeedFloor
 from wattlease.model.site import Site
 
 WORK_VARIABLE = "WATTLEASE_WORK_S"
@@ -41,6 +42,7 @@ class Running(Struct, frozen=True):
     progress_s: float
     stoppable: bool = True
     spread: SpreadPart | None = None
+    floor: SpeedFloor = SpeedFloor()
 
 
 class Program(Struct, frozen=True):

@@ -7,7 +7,7 @@ from random import Random
 from msgspec.structs import replace
 
 from wattlease.model.jobs import JobSpec, StopReason, Tenants
-from wattlease.model.lever import least_share
+from wattlease.model.lever import SpeedFloor, least_share
 from wattlease.model.ports import DeviceError, LocalCheckpoint, Rank, SaveError
 from wattlease.model.tasks import Start
 from wattlease_lab.plant import board as at
@@ -36,6 +36,7 @@ def launch_of(
     progress_s: float | None,
     now: float,
     stoppable: bool,
+    floor: SpeedFloor,
 ) -> SimLaunch:
     """`job` is its number and its id."""
     step_s = max(0.0, _number(spec.env, STEP_VARIABLE, 0.0))
@@ -55,7 +56,8 @@ def launch_of(
         steps=spec.pause == "step" and step_s > 0,
         told=told if told in at.ANSWERS else "saves",
         freezes=stoppable and spec.pause in ("freeze", "step"),
-        least_share=least_share(spec),
+        least_share=max(least_share(spec), floor.share),
+        least_w=floor.level_w,
         shared=spec.tenants is not None,
         least_speed=spec.least_speed or 0.0,
     )
@@ -74,6 +76,7 @@ def describe(board: Board, column: int, launch: SimLaunch, size: int) -> None:
     words[at.PAUSE][column] = words[at.SAVE][column] = words[at.ACKNOWLEDGED][column] = 0
     board.reals[at.LAUNCH_PROGRESS][column] = launch.progress_s or 0.0
     board.reals[at.LEAST_SHARE][column] = launch.least_share
+    board.reals[at.LEAST_W][column] = launch.least_w
     board.reals[at.SHARED][column], board.reals[at.UNSLOWED][column] = launch.shared, 0.0
 
 
@@ -222,6 +225,7 @@ class PlantServer:
             ended - 1 if ended else None,
             rehearsal=at.REHEARSALS[words[at.REHEARSAL][column]],
             least_share=self._board.reals[at.LEAST_SHARE][column],
+            least_w=self._board.reals[at.LEAST_W][column],
             shared=self._board.reals[at.SHARED][column] == 1,
         )
 
@@ -249,7 +253,14 @@ class PlantServer:
             progress_s = None  # It exits at once, as on a checkpoint that it cannot read.
         job = start.job, start.job_id
         launch = launch_of(
-            spec, job, start.token, start.rank, progress_s, self._clock(), start.stoppable
+            spec,
+            job,
+            start.token,
+            start.rank,
+            progress_s,
+            self._clock(),
+            start.stoppable,
+            start.floor,
         )
         if launch.told == "tears":  # Only once, or the job would rightly be given up.
             launch = replace(launch, told="saves")

@@ -44,7 +44,7 @@ class LeaselessTerms(ServerTerms):
         inventory = view.inventory
         uncapped = view.draws.capless | view.allocations.full_speed | inventory.shadow
         uncapped |= inventory.site.longest_grace_s > 0  # Such leases may outlast any deadline.
-        cap_w = np.where(uncapped, inventory.peak_w, inventory.safe_cap_w)
+        cap_w = np.where(uncapped, inventory.peak_w, view.safe_cap_w)
         chance = lasting_failed_cap_chance(view.ratings)
         risk = CapRisk(inventory.scopes, inventory.peak_w - cap_w, chance)
         self.view, self.level_w, self.risks = view, cap_w + risk.expected_w, (risk,)

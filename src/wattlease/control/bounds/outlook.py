@@ -163,7 +163,7 @@ class _Moving:
             envelope.top_cap_w[servers], envelope.changes.falling_cap_w(servers, now)
         )
         lapsed = self._lapse_at + self._ratings.cap_settle_s < now
-        cap_w = np.where(lapsed, np.minimum(cap_w, envelope.inventory.safe_cap_w[servers]), cap_w)
+        cap_w = np.where(lapsed, np.minimum(cap_w, envelope.safe_cap_w[servers]), cap_w)
         biting = self.by_throttle_w * self._unthrottled(now - self._changed_at) > 0
         order_w = np.where(biting, cap_w, envelope.top_cap_w[servers])
         return self._draws.swing_w(order_w, envelope.top_run[servers] | biting, cap_w)

@@ -110,7 +110,7 @@ class RunningSum:
         """By server: what giving up on it adds to its terms. None if no lease ends in time."""
         view, from_w = self._view, self._before[_LEVEL]
         to_w = np.maximum(view.envelope.leaseless_w, self._after[_LEVEL])
-        caps_w = view.top_cap_w, view.inventory.safe_cap_w
+        caps_w = view.top_cap_w, view.safe_cap_w
         outset = Outset(view.draws, from_w, excess(from_w - to_w), *caps_w, np.zeros_like(view.run))
         descent = Descent(view.inventory, outset, self.at - view.now, 0.0)
         if not descent.lapses_count:

@@ -22,12 +22,13 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.traits import is_too_large_to_pulse, is_too_large_to_stop
+from wattlease.control.servers.traits import is_too_large_to_pulse, may_stop
 from wattlease.ledger.entries import JobStopped, JobStopping, RankFinished, ServersFreed
 from wattlease.ledger.job_book import DONE_RANKS_FROM_FORMAT
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
+from wattlease.model.lever import speed_floor
 from wattlease.model.tasks import Start, Stop, Stopped
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -276,7 +277,7 @@ class InstanceReconciler:
         parts = self.allocations.parts_of(job.spec)
         start = Start(*place, rehearsal=job.rehearsal, secret=job.secret)
         start = replace(start, sliceable=not is_too_large_to_pulse(parts, site))
-        start = replace(start, stoppable=not is_too_large_to_stop(parts, site))
+        start = replace(start, stoppable=may_stop(parts, site), floor=speed_floor(job.spec, site))
         start = replace(start, owner=JobOwner(job.submitted_by, job.team))
         start = replace(start, done=rank in job.done_ranks)
         if (saved := job.checkpoint) is None:

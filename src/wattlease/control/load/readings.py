@@ -203,7 +203,7 @@ def _with_guesses_w(
     drawn_w = excess(draw_w - inventory.idle_w[at])
     settling = snapshot.controlled[at] & snapshot.running[at] & (SUDDEN * drawn_w > shown_w[at])
     # With no reading at all, a baseline soon counts it as having lost its lease.
-    unread_w = np.where(snapshot.silent[at], inventory.safe_cap_w[at] - inventory.idle_w[at], NEVER)
+    unread_w = np.where(snapshot.silent[at], snapshot.safe_cap_w[at] - inventory.idle_w[at], NEVER)
     agreed_w = np.minimum(shown_w[at], np.where(draw_w > 0, drawn_w, unread_w))
     load_w[at] = np.where(metered & ~guessed, shown_w[at], agreed_w * (settling | guessed))
     return load_w

@@ -68,7 +68,8 @@ def falls_of(view: SiteSnapshot, shed: Shed) -> Falls:
 def backstops_of(view: SiteSnapshot, shed: Shed, plan: Plan) -> Backstops:
     """Under a limit a job is capped at its usual peak. The lowest cap is set where none runs."""
     idle, table = ~view.has_job | ~shed.run, view.envelope.server_table
-    backstop_w, min_cap_w = np.maximum(plan.cap_w, view.draws.high_w), view.inventory.min_cap_w
+    backstop_w = np.maximum(plan.cap_w, view.draws.high_w)
+    min_cap_w = np.maximum(view.inventory.min_cap_w, view.draws.floor_w)
     loose = (idle & (min_cap_w < shed.cap_w)) | (~idle & (backstop_w * LOOSE < shed.cap_w))
     vacated = (view.allocations.number == 0) & (~table.run | table.throttled)
     at = np.flatnonzero(loose | vacated)

@@ -158,7 +158,7 @@ class Planner:
         view, units, parts = self._view, self._units, self._units.parts
         soon = self._at + 2 * view.inventory.site.timing.renew_s
         lapsing = parts.tally(view.silent & (view.lapse_at < soon) & ~_runs_on(view)) > 0
-        share = select(lapsing, self._share_at(view.inventory.safe_cap_w[parts.heads]), 1.0)
+        share = select(lapsing, self._share_at(view.safe_cap_w[parts.heads]), 1.0)
         if parts is units:
             return share
         matched = self._speeds.share(self._speed(share)[units.of_part])
@@ -315,4 +315,4 @@ class Planner:
         gives = share < self._free - SAME_SHARE * (self._free < 1)
         cap_w = np.ceil(select(gives, cap_w, self._high_w))
         cap_w[~self.limited[self._units.of_part]] = NEVER
-        return between(cap_w, inventory.min_cap_w[heads], inventory.peak_w[heads])
+        return between(cap_w, self._view.least_cap_w[heads], inventory.peak_w[heads])

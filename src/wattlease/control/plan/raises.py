@@ -123,7 +123,8 @@ def _is_worth_an_order(
     high_w = snapshot.draws.high_w[at]
     matters = (snapshot.cap_w[at] < high_w) | (plan.cap_w[at] >= snapshot.most_cap_w[at])
     loose = ~plan.priced[at] | (fine[at] & snapshot.rested[at])
-    return (step_w > WORTH_AN_ORDER * high_w) | (matters & loose)
+    too_slow = snapshot.cap_w[at] < snapshot.draws.floor_w[at]
+    return (step_w > WORTH_AN_ORDER * high_w) | (matters & loose) | too_slow
 
 
 def _is_settled(snapshot: SiteSnapshot, at: Ints | slice) -> Mask:

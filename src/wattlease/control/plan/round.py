@@ -178,7 +178,8 @@ def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
     """Give the lowest cap at once to one cheap unit of each workload whose slowdown is unknown."""
     units, goal, since = view.units, course.plan, course.carried.probed_since.copy()
     unfit = units.tally(~(view.controlled & view.measured) | view.draws.capless)
-    able = (unfit == 0) & (goal.price > 0) & ~goal.paused & ~units.full_speed
+    able = (unfit == 0) & (goal.price > 0) & ~goal.paused
+    able &= units.tally(view.least_cap_w > view.inventory.knee_w) == 0
     if (most_w := ramp_limit.usual_move_w(view.inventory.site)) < NEVER:
         able &= units.sum(view.draws.high_w - view.inventory.min_cap_w) <= most_w
     if (probes := view.profiles.probes(view.allocations, able, since, view.now)).any():

@@ -14,6 +14,7 @@ from wattlease.control.frozen import derived
 from wattlease.control.groups import Groups
 from wattlease.control.power.load import Load
 from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.draw_models import least_caps_w, safe_caps_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
@@ -42,7 +43,7 @@ class DeepestTerms(ServerTerms):
         inventory, load, draws = view.inventory, orders.load, orders.load.draws
         self.view, self._orders, self._load = view, orders, load
         self._inside = inventory.within(orders.scope)
-        self._least_cap_w = select(load.full_speed, inventory.peak_w, inventory.min_cap_w)
+        self._least_cap_w = least_caps_w(inventory, draws, load.full_speed)
         able = (draws.left < 1) & (load.least_share < 1) & ~load.full_speed
         able = able if orders.spared is None else able & ~orders.spared
         floor_w = select(able, draws.floor_w, self._least_cap_w)
@@ -102,7 +103,7 @@ class DeepestTerms(ServerTerms):
         swings = self._throttled | load.lingering
         peak_w, safe_peak_w = (
             draws.occupied_w(cap_w, could_run) + draws.swing_w(cap_w) * swings
-            for cap_w in (inventory.peak_w, inventory.safe_cap_w)
+            for cap_w in (inventory.peak_w, safe_caps_w(inventory, draws))
         )
         view.envelope.add_checkpoints(peak_w, inventory.peak_w, view.silent)
         unheard_w = self._as_held_w(self._descent.after_lapse_w(peak_w, safe_peak_w))

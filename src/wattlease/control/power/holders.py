@@ -19,13 +19,15 @@ WORTH_NAMING = 0.01
 
 
 def holders(snapshot: SiteSnapshot, scope: int, jobs: Mapping[int, JobRecord]) -> list[OfferHolder]:
-    """Of the jobs that cannot be throttled, those that would give most if they could."""
+    """Of the jobs that cannot be fully throttled, those that would give most if they could."""
     units, allocations, inventory = snapshot.units, snapshot.allocations, snapshot.inventory
     capped_w = _above_idle_w(snapshot, inventory.min_cap_w)
     held_w = _above_idle_w(snapshot, snapshot.least_cap_w) - LEAST_RUN * capped_w
+    share = np.where(floored := allocations.least_w[units.heads] > 0, units.least_share, 1)
+    held_w -= (1 - share) * capped_w
     held_w *= units.share_within(scope)
     named: Mask = 2 * units.tally((snapshot.draws.left < 1) & snapshot.has_job) < units.size
-    named |= units.least_share >= 1
+    named |= (units.least_share >= 1) | floored
     named &= held_w > WORTH_NAMING * inventory.total(snapshot.staying_w, scope)
     named &= ~allocations.left_alone[units.heads]  # The refusal has its own words for shadow mode.
     rows, found = np.flatnonzero(named), []
@@ -51,6 +53,8 @@ def _above_idle_w(snapshot: SiteSnapshot, cap_w: Floats) -> Floats:
 def _cause(spec: JobSpec, too_large: bool, untried: bool) -> HolderCause:
     if spec.full_speed:
         return "full_speed"
+    if spec.least_speed:
+        return "least_speed"
     if spec.pause == "never":
         return "never_paused"
     if too_large:

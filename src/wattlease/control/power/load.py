@@ -14,6 +14,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.traits import Traits, traits_of
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import PULSES
+from wattlease.model.lever import speed_floor
 from wattlease.model.timing import LeaseTime
 
 ENDING_S = 90.0
@@ -52,6 +53,7 @@ class Load:
     ends_at: Floats
     native: Mask
     """It is the leader that ends its job then, which takes an order."""
+    least_w: Floats
     weight: Floats
     full_speed: Mask
     least_share: Floats
@@ -81,6 +83,7 @@ class Load:
             lingering=np.zeros(inventory.count, bool),
             ends_at=np.where(snapshot.ends_at + ENDING_S < snapshot.now, NEVER, snapshot.ends_at),
             native=allocations.ends_s < NEVER,
+            least_w=allocations.least_w,
             **traits,
         )
 
@@ -154,6 +157,7 @@ class Load:
                     its_servers[0],
                     ends_at,
                     not spec.external,
+                    speed_floor(spec, site).level_w,
                     *span_w,
                     *traits_of(spec, site),
                 )
@@ -161,7 +165,7 @@ class Load:
         if not servers:
             return self
         at: Ints = np.array(servers)
-        heads, ends_at_s, native, low_w, high_w, *traits = np.array(rows).T
+        heads, ends_at_s, native, least_w, low_w, high_w, *traits = np.array(rows).T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         draws = replace(self.draws, low_w=self.draws.low_w.copy(), high_w=self.draws.high_w.copy())
         # Our own job takes its servers over, though one may still seem busy with the last.
@@ -170,6 +174,7 @@ class Load:
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values
         new["full_speed"][at] |= shared & self.full_speed[at]
+        new["least_w"][at] = np.maximum(least_w, self.least_w[at] * shared)
         label = np.where(split, np.arange(len(at)), labels)
         units = self.units.regrouped(at[~shared], label[~shared])
         for draw_w, values in ((draws.low_w, low_w), (draws.high_w, high_w)):
@@ -184,7 +189,8 @@ class Load:
             new[name][tied] = False
         pulses = snapshot.flags[at] & PULSES != 0
         new["least_share"][at[pulses & ~new["may_pulse"][at]]] = new["least_share"][tied] = 1
-        floor_w, dip = floors_w(inventory, new["least_share"]), dips(inventory, new["least_share"])
+        share = new["least_share"]
+        floor_w, dip = floors_w(inventory, share, new["least_w"]), dips(inventory, share)
         return Load(units, replace(draws, floor_w=floor_w, dip=dip), **new)
 
     def crowded(self, snapshot: SiteSnapshot) -> "Load":

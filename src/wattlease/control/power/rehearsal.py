@@ -45,7 +45,8 @@ def under_control(agenda: Agenda) -> Agenda:
         declared_swing(snapshot.profiles, allocations), (seen.low_w, seen.high_w)
     )
     low_w, high_w = np.where(freed, (low_w, high_w), (draws.low_w, draws.high_w))
-    floor_w, dip = (of(inventory, allocations.least_share) for of in (floors_w, dips))
+    share = allocations.least_share
+    floor_w, dip = floors_w(inventory, share, allocations.least_w), dips(inventory, share)
     draws = replace(draws, low_w=low_w, high_w=high_w, floor_w=floor_w, dip=dip)
     view = replace(snapshot, inventory=inventory, allocations=allocations, units=units, draws=draws)
     kept_on = agenda.floor_cache.kept_on

@@ -165,7 +165,7 @@ def lapse_falls_w(view: SiteSnapshot) -> Floats:
     """How far each server falls as its lease ends. One whose cap fails pauses its job instead."""
     draws = view.likely.with_capless(view.draws.capless)
     runs_on = view.run & ~(view.draws.capless & view.throttles)
-    left_w = select(draws.capless, draws.level_w(view.cap_w, runs_on), view.inventory.safe_cap_w)
+    left_w = select(draws.capless, draws.level_w(view.cap_w, runs_on), view.safe_cap_w)
     return excess(bound_for_w(view) - left_w)
 
 

@@ -79,7 +79,7 @@ def _cap_in_force_w(snapshot: SiteSnapshot) -> Floats:
     cap_w = np.maximum(cap_w, snapshot.draws.knee_w)
     cap_w = select(snapshot.measured & ~(snapshot.draws.capless | loose), cap_w, np.inf)
     lapsed = surely_capped(snapshot)
-    cap_w[lapsed] = np.minimum(cap_w[lapsed], snapshot.inventory.safe_cap_w[lapsed])
+    cap_w[lapsed] = np.minimum(cap_w[lapsed], snapshot.safe_cap_w[lapsed])
     moving = np.flatnonzero(snapshot.changed_at > snapshot.now - ratings.cap_settle_s)
     cap_w[moving] = np.maximum(cap_w[moving], envelope.changes.falling_cap_w(moving, snapshot.now))
     return cap_w

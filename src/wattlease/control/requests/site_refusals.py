@@ -6,6 +6,7 @@ from wattlease.control.arrays import Mask
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.ledger.state import Ledger
+from wattlease.model.lever import speed_floor
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff, some
 
@@ -18,7 +19,7 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
 
 def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
     """Those that need no reading and no agenda."""
-    refusals = [*_stranded(diff, ledger), *_switched(diff)]
+    refusals = [*_stranded(diff, ledger), *_floors_moved(diff, ledger), *_switched(diff)]
     for title, hall in ledger.halls_promised():
         if hall not in diff.new.halls:
             refusals.append(f"{title} is for hall {hall!r}, which would go")
@@ -49,6 +50,16 @@ def _stranded(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
                 stranded.append(job.id)
     if stranded:
         yield f"it would strand {some(stranded)}: a job needs its workload, and a hall to fit"
+
+
+def _floors_moved(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
+    """An agent keeps the floor with which its job was started."""
+    bound = (x for x in ledger.state.jobs.values() if x.placed and x.spec.least_speed)
+    bound = (x for x in bound if x.spec.workload in diff.new.workload_named)
+    if ids := [
+        x.id for x in bound if speed_floor(x.spec, diff.old) != speed_floor(x.spec, diff.new)
+    ]:
+        yield f"it would change what the least speed of {some(ids)} needs: wait until that ends"
 
 
 def _switched(diff: SiteDiff) -> Iterator[str]:

@@ -89,6 +89,8 @@ def _excesses(spec: JobSpec, terms: TeamTerms) -> Iterator[str]:
         return
     if spec.full_speed:
         yield "full speed"
+    if spec.least_speed:
+        yield "a least speed"
     if spec.pause == "never":
         yield 'pause = "never"'
     if spec.least_run and spec.least_run > LEAST_RUN:

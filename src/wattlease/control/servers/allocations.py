@@ -11,13 +11,14 @@ from wattlease.control.servers.job_columns import JobColumns
 from wattlease.control.servers.traits import (
     Traits,
     is_too_large_to_pulse,
-    is_too_large_to_stop,
+    may_stop,
     traits_of,
 )
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
 from wattlease.ledger.teams import terms_of
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
+from wattlease.model.lever import speed_floor
 
 SERVERS_A_JOB = 20
 """To lay out this many servers of a gang takes as long as one more job."""
@@ -227,7 +228,7 @@ class Allocations(JobColumns):
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.number[at], self.token[at] = servers[0], job.number, job.token
         self.unparked[at] = job.why == "parked"
-        self.workload[at] = workload
+        self.workload[at], self.least_w[at] = workload, speed_floor(spec, inventory.site).level_w
         self.checkpoint_every_s[at] = spec.checkpoint_every_s
         self._traits[servers[0]] = tuple(traits_of(spec, inventory.site))
         self._traits["weight"][servers[0]] = self.weight_of(job)
@@ -246,16 +247,20 @@ class Allocations(JobColumns):
         given other terms.
         """
         site, traits = self.inventory.site, self._traits
-        stoppable = not is_too_large_to_stop(parts.values(), site)
+        stoppable = may_stop(parts.values(), site)
         may_pulse = not is_too_large_to_pulse(parts.values(), site)
         unit_heads: dict[Hashable, int] = {}
         for number, part in sorted(parts.items()):
             head = self.servers_of[number][0]
-            kind = part.full_speed, part.pause, part.least_run, self.left_alone[head]
+            terms = part.full_speed, part.pause, part.least_run, part.least_speed
+            kind = *terms, self.left_alone[head]
             if kind not in unit_heads:
                 unit_heads[kind], traits["may_pulse"][head] = head, may_pulse
                 traits["pausable"][head] = stoppable and traits_of(part, site).pausable
-            self._unit_head[head] = unit_heads[kind]
+            self._unit_head[head] = first = unit_heads[kind]
+            if part.least_speed:  # Each type of server needs its own share for it.
+                others = traits["least_share"][first] * (first != head)
+                traits["least_share"][first] = max(others, traits_of(part, site).least_share)
 
     def _vacate(self, job: JobRecord) -> None:
         if (servers := self.servers_of.pop(job.number, None)) is None:
@@ -268,7 +273,7 @@ class Allocations(JobColumns):
         at = servers[0] if len(servers) == 1 else np.array(servers)
         self.head[at], self.checkpoint_due[at], self.ends_s[at] = -1, NEVER, NEVER
         self.unrehearsed[at] = self.left_alone[at] = False
-        self.tenants_revision[at], self.unsliced_share[at] = -1, 0
+        self.tenants_revision[at], self.unsliced_share[at], self.least_w[at] = -1, 0, 0
         self.number[at] = self.token[at] = self.leaving[at] = self.stopping[at] = 0
         self._traits[servers[0]], self._unit_head[servers[0]] = tuple(Traits()), servers[0]
         self.layout += 1

@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess
+from wattlease.control.servers.draw_models import safe_caps_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.standing import Standing
@@ -180,7 +181,7 @@ class Changes:
         if (silent := standing.silent[servers]).any():
             quiet, from_w = servers[silent], cap_w[silent]
             left = cap_left(self._ratings, now - standing.likely_lapse_at(quiet, self._timing))
-            to_w = np.minimum(from_w, self._inventory.safe_cap_w[quiet])
+            to_w = np.minimum(from_w, safe_caps_w(self._inventory, draws)[quiet])
             cap_w[silent] = to_w + (self._start_w(quiet, from_w, to_w, draws) - to_w) * left
         return cap_w
 

@@ -167,10 +167,21 @@ def dips(inventory: Inventory, least_share: Floats) -> Floats:
     return select(may_dip(least_share), inventory.dip, 1.0)
 
 
-def floors_w(inventory: Inventory, least_share: Floats) -> Floats:
-    """`lever.floor_w` for every server."""
+def floors_w(inventory: Inventory, least_share: Floats, least_w: Floats) -> Floats:
+    """`lever.floor_w` for every server, or the level that keeps its job's least speed."""
     span_w = inventory.knee_w - inventory.idle_w
-    return np.minimum(np.ceil(inventory.idle_w + least_share * span_w - 0.01), inventory.knee_w)
+    throttled_w = np.ceil(inventory.idle_w + least_share * span_w - 0.01)
+    return np.maximum(np.minimum(throttled_w, inventory.knee_w), least_w)
+
+
+def least_caps_w(inventory: Inventory, draws: Draws, full_speed: Mask) -> Floats:
+    """The lowest cap that the leader may give each server's job."""
+    return select(full_speed, inventory.peak_w, np.maximum(inventory.min_cap_w, draws.floor_w))
+
+
+def safe_caps_w(inventory: Inventory, draws: Draws) -> Floats:
+    """With no lease. An agent keeps its job's least speed, and knows nothing of `full_speed`."""
+    return np.maximum(inventory.safe_cap_w, draws.floor_w)
 
 
 class DrawModels:
@@ -192,7 +203,7 @@ class DrawModels:
             conditions.still,
             inventory.idle_w,
             inventory.knee_w,
-            floors_w(inventory, allocations.least_share),
+            floors_w(inventory, allocations.least_share, allocations.least_w),
             np.maximum(left, conditions.unthrottled),
             inventory.throttle_lag_s,
             dips(inventory, allocations.least_share),

@@ -29,7 +29,7 @@ class Draws:
     knee_w: Floats
     """Its hardware's lowest cap. An order under that is a throttle."""
     floor_w: Floats
-    """The lowest order that its job allows."""
+    """The lowest order that its job allows. A least speed can put that above the knee."""
     left: Floats
     """The share of its job's draw on which a throttle has no effect. 1 if it has none."""
     lag_s: Floats

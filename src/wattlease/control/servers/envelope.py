@@ -12,6 +12,7 @@ from wattlease.control.arrays import Floats, Mask, between, excess, select
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.changes import Changes
+from wattlease.control.servers.draw_models import safe_caps_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.occupancy import WARM_SHARE
@@ -79,9 +80,13 @@ class Envelope:
         return dark
 
     @derived
+    def safe_cap_w(self) -> Floats:
+        return safe_caps_w(self.inventory, self.draws)
+
+    @derived
     def leaseless_w(self) -> Floats:
         """Its level once its lease has ended and its cap has settled."""
-        return self.most_w(np.minimum(self.inventory.safe_cap_w, self.top_cap_w))
+        return self.most_w(np.minimum(self.safe_cap_w, self.top_cap_w))
 
     @derived
     def loosest_cap_w(self) -> Floats:

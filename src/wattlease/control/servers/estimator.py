@@ -85,7 +85,7 @@ class Sightings(NamedTuple):
 def obeyed_w(table: ServerTable, standing: Standing, draws: Draws) -> Floats:
     """Each server's level once it has obeyed. Its agent goes no lower than its job allows."""
     only_capped = standing.flagged(leases.NO_THROTTLE) | (standing.phase < Phase.RUNNING.value)
-    floor_w = select(only_capped, draws.knee_w, draws.floor_w)
+    floor_w = np.maximum(draws.knee_w * only_capped, draws.floor_w)
     ordered_w = table.cap_w * (table.run | ~standing.running)
     return np.minimum(np.maximum(ordered_w, floor_w), standing.cap_w)
 

@@ -44,6 +44,8 @@ class JobColumns:
         """-1 unless the server is shared."""
         self.unsliced_share = np.zeros(count, np.float32)
         """The most of its draw above idle that may belong to tenants that may not be slowed."""
+        self.least_w = np.zeros(count, np.float32)
+        """The level that keeps its least speed, or 0. The parts of one unit may differ in it."""
         self.ends_s = np.full(count, NEVER)
         """When its time limit ends it, on the calendar."""
         self.checkpoint_every_s = np.zeros(count)

@@ -11,6 +11,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask, select
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.draw_models import least_caps_w, safe_caps_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.envelope import Envelope
 from wattlease.control.servers.favours import Favours
@@ -198,9 +199,11 @@ class SiteSnapshot:
     @derived
     def least_cap_w(self) -> Floats:
         """The lowest cap that its job may be given."""
-        return np.where(
-            self.allocations.full_speed, self.inventory.peak_w, self.inventory.min_cap_w
-        )
+        return least_caps_w(self.inventory, self.draws, self.allocations.full_speed)
+
+    @derived
+    def safe_cap_w(self) -> Floats:
+        return safe_caps_w(self.inventory, self.draws)
 
     @derived
     def floor_w(self) -> Floats:
@@ -242,9 +245,7 @@ class SiteSnapshot:
     def swing_w(self) -> Floats:
         """The same by server."""
         lapsed = self.lapse_at + self.ratings.cap_settle_s < self.now
-        unheard_w = np.where(
-            lapsed, np.minimum(self.top_cap_w, self.inventory.safe_cap_w), self.top_cap_w
-        )
+        unheard_w = np.where(lapsed, np.minimum(self.top_cap_w, self.safe_cap_w), self.top_cap_w)
         cap_w = np.where(self.silent, unheard_w, self.cap_w)
         return self.draws.swing_w(cap_w, np.where(self.silent, self.top_run, self.run))
 

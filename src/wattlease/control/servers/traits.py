@@ -1,13 +1,13 @@
 """What a job's description lets the leader do to it, and how soon."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.model.jobs import JobSpec
-from wattlease.model.lever import THROTTLE_SLOWDOWN, least_share
+from wattlease.model.lever import THROTTLE_SLOWDOWN, least_share, speed_floor
 from wattlease.model.site import Site
 
 LARGE_UNIT = 65
@@ -64,21 +64,26 @@ def is_too_large_to_stop(parts: Iterable[JobSpec], site: Site) -> bool:
     return _least_step_w(parts, site) > most_w
 
 
+def may_stop(parts: Collection[JobSpec], site: Site) -> bool:
+    return not (any(part.least_speed for part in parts) or is_too_large_to_stop(parts, site))
+
+
 def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:
     workload = site.workload_named[spec.workload]
     kind = site.type_named[workload.server_type]
-    stoppable = not (spec.full_speed or spec.pause == "never" or is_too_large_to_stop([spec], site))
+    stoppable = not (spec.full_speed or spec.pause == "never") and may_stop([spec], site)
+    share = max(least_share(spec), speed_floor(spec, site).share)
     pausable = stoppable and spec.pause != "slice"
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     speed = min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
     # A frozen job is brought back to its lowest cap in order to save. Others save as they are.
-    speed *= 1.0 if pausable else least_share(spec) ** THROTTLE_SLOWDOWN
+    speed *= 1.0 if pausable else share**THROTTLE_SLOWDOWN
     movable = stoppable and spec.checkpoint != "none" and not spec.external
     movable &= rehearsed or spec.on_exit is None
     return Traits(
         weight=spec.weight,
         full_speed=spec.full_speed,
-        least_share=least_share(spec),
+        least_share=share,
         may_pulse=not is_too_large_to_pulse([spec], site),
         pausable=pausable,
         movable=movable,

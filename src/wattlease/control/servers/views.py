@@ -16,7 +16,7 @@ STATES: tuple[views.ServerState, ...] = get_args(views.ServerState)
 
 def caps_in_force_w(snapshot: SiteSnapshot, servers: Ints) -> Floats:
     """A silent server whose lease has run out is at its safe cap, whatever it last reported."""
-    cap_w, safe_cap_w = snapshot.cap_w[servers], snapshot.inventory.safe_cap_w[servers]
+    cap_w, safe_cap_w = snapshot.cap_w[servers], snapshot.safe_cap_w[servers]
     lapsed = snapshot.silent[servers] & (snapshot.lapse_at[servers] < snapshot.now)
     return np.where(lapsed, np.minimum(cap_w, safe_cap_w), cap_w)
 

@@ -174,7 +174,7 @@ class Smoother:
             for each_w in (swing.trough_w, swing.trough_w + step_w)
         )
         cap_w = np.floor(trough_w + self._over_trough_w(job, snapshot))
-        cap_w = between(cap_w, inventory.min_cap_w[at], inventory.peak_w[at])
+        cap_w = between(cap_w, snapshot.least_cap_w[at], inventory.peak_w[at])
         found = np.full(len(at), swing.found)
         return SmoothedServers(at, snapshot.allocations.token[at], cap_w, trough_w, top_w, found)
 

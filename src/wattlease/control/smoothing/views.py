@@ -48,7 +48,7 @@ def band_swing_w(smoother: Smoother, snapshot: SiteSnapshot) -> float:
 
 def leaderless_fall(snapshot: SiteSnapshot) -> LeaderlessFall:
     """From the servers' draws at this moment."""
-    over_w = excess(snapshot.estimate_w - snapshot.inventory.safe_cap_w) * ~snapshot.draws.capless
+    over_w = excess(snapshot.estimate_w - snapshot.safe_cap_w) * ~snapshot.draws.capless
     site = snapshot.inventory.site
     return LeaderlessFall.of(float(over_w.sum(dtype=float)), site, snapshot.ratings)
 

@@ -41,6 +41,8 @@ class StuckOracle:
             return False
         hardware = server.agent.hardware
         held_back = hardware.paused or hardware.share() < 1
+        if self._cluster.plant.speed_caps_w()[index] > server.kind.min_cap_w:
+            return False  # Its job's least speed allows no throttle.
         return bool((rank := hardware.scan()) and rank.job in self._lone_jobs and not held_back)
 
 

@@ -404,6 +404,20 @@ def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
     return replace(plan, orders=(*plan.orders, *orders))
 
 
+def least_speeds(rng: Random, plan: SimPlan) -> SimPlan:
+    """Jobs have floors on their speeds. Those go by what is declared, so that must be the truth."""
+    share, declared = rng.choice((0.15, 0.4, 0.8)), {x.name: x for x in plan.scenario.workloads}
+
+    def bound(job: JobGroup) -> JobGroup:
+        profile, speed = declared[job.workload], rng.choice((0.1, 0.5, 0.8, 0.9, 0.95, 1.0))
+        truths = profile.true_busy_w, profile.true_slowdown, profile.true_swing, profile.true_speeds
+        if rng.random() >= share or any(truths) or not job.registered:
+            return job
+        return replace(job, least_speed=speed)
+
+    return _with_jobs(plan, map(bound, plan.scenario.jobs))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -430,5 +444,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     shared_servers: 0.15,
     quick_caps: 0.08,
     quick_meters: 0.06,
+    least_speeds: 0.12,
 }
 """In the order in which they apply, each with the share of runs that has it."""
