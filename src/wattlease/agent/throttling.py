@@ -37,6 +37,7 @@ class Throttler:
         "_goal",
         "_kind",
         "_least",
+        "_lifts_at",
         "_over_level",
         "_pace",
         "_ratings",
@@ -61,7 +62,7 @@ class Throttler:
         """Of that way: the share that it gains in a second."""
         self._stepped_at = self._capped_at = now
         self._slope_ends_at = self._given_up_until = -inf
-        self._check_at = self._repeat_at = inf
+        self._check_at = self._repeat_at = self._lifts_at = inf
         self._before_w = 0.0
         """The most that the server can draw with no throttle, until its cap has bitten."""
         self._failures = self._traits = 0
@@ -110,8 +111,8 @@ class Throttler:
             found = device.share()
         except DeviceError:
             found = self._asked
-        if min(found, self._asked) < 1 and self._least >= 1:
-            self._head_for(0.0, 1.0, now)
+        if min(found, self._asked) < 1 and (self._least >= 1 or self._lifts_at < inf):
+            self._lift(now, at_once=rank is not None)
         elif found < self._asked - 1e-3:
             level_w = lever.floor_w(self._kind, max(found, self._least))
             self._before_w, self._capped_at = self._kind.peak_w, now + self._ratings.cap_check_s
@@ -181,6 +182,16 @@ class Throttler:
         kind = self._kind
         return (level_w - kind.idle_w) / (kind.min_cap_w - kind.idle_w) if level_w else 1.0
 
+    def _lift(self, now: LeaseTime, at_once: bool) -> None:
+        """Its job has gone. What that still draws would leap if it were let go before it fell."""
+        self._lifts_at = min(self._lifts_at, now + self._ratings.throttle_check_s)
+        if at_once or now >= self._lifts_at:
+            self._head_for(0.0, 1.0, now)
+        else:
+            self.level_w, self._goal, self._slope_ends_at = 0.0, self._asked, -inf
+            self._check_at, self._failures = inf, 0
+            self.timer.give_up()
+
     def _head_for(self, level_w: float, share: float, now: LeaseTime) -> None:
         """Set this share now, and return to the level's own if that is higher."""
         self.level_w, self._goal = level_w, self._share_of(level_w)
@@ -192,7 +203,7 @@ class Throttler:
         else:
             self._goal = share
         self._stepped_at, self._slope_ends_at = now + lever.DIP_HOLD_S, -inf
-        self._failures, self._over_level = 0, False
+        self._failures, self._over_level, self._lifts_at = 0, False, inf
         self._command(share)
         self._await_check(now)
 
