@@ -112,7 +112,7 @@ def landing_w(by_course_w: Floats, shares: Floats) -> Floats:
 @lru_cache(maxsize=256)
 def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     """`Forecast.shares` for a rise that begins within `late` slots from now. All are in slots."""
-    ends = np.arange(late + max(step + slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
+    ends = np.arange(late + max(step + slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1.0)
     # How long before each window opens the rise began, if it began as late as it may.
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
@@ -120,11 +120,16 @@ def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     shares[Course.UNORDERED_STEP] = shares[Course.STEP].max(axis=0)
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
     timed = {x: np.ceil(np.array((own, *TIMED_SPEEDS)) * cap) for x, own in TIMED_SHARES.items()}
-    for course, by_case in (timed | {Course.SLOPE: np.full(CASES, slope)}).items():
-        slots = by_case[:, None]
-        # A throttle that is slower than a slope's steps trails behind them.
-        trails = max(step - slope // SLOPE_STEPS, 0) * (course == Course.SLOPE)
-        inside = np.minimum(np.minimum(ends, slots + trails - begun), np.minimum(slots, SLOTS))
-        inside = inside.clip(0)
-        shares[course] = np.where(slots > 0, inside / slots.clip(1), begun <= 0)
+    for course, by_case in timed.items():
+        shares[course] = _even(ends, begun, by_case[:, None])
+    # A throttle that is quicker than a slope's steps runs ahead of it, and a slower one trails.
+    behind = np.array((1, *TIMED_SPEEDS))[:, None].clip(max=1) * step - slope / SLOPE_STEPS
+    early, trails = (-behind).clip(0), behind.clip(0)
+    shares[Course.SLOPE] = _even(ends + early, begun + early - trails, np.full((CASES, 1), slope))
     return freeze(shares)
+
+
+def _even(ends: Floats, begun: Floats, slots: Floats) -> Floats:
+    """The share in each window, of a rise that goes evenly over so many slots."""
+    inside = np.minimum(np.minimum(ends, slots - begun), np.minimum(slots, SLOTS)).clip(0)
+    return np.where(slots > 0, inside / slots.clip(1), begun <= 0)
