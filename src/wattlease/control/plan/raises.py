@@ -148,7 +148,8 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float)
     if (throttled := snapshot.throttled[at]).any():
         span_w = _unthrottled_w(snapshot, at) - draws.idle_w
         size = snapshot.units.size[snapshot.units.row[at]].astype(np.float32)
-        stride = np.maximum(SLOPES_SHARE * room_w * SLOPE_S / size, LEAST_STRIDE_W) / span_w.clip(1)
+        job_w = min(SLOPES_SHARE * room_w * SLOPE_S, ramp_limit.usual_move_w(inventory.site))
+        stride = np.maximum(job_w / size, LEAST_STRIDE_W) / span_w.clip(1)
         sloped_w = np.minimum(np.ceil(draws.order_w(draws.share(from_w) + stride)), draws.knee_w)
         cap_w = select(throttled, between(goal_w, from_w, sloped_w), cap_w)
         slow_w, slope_w = slow_w * ~throttled, (draws.share(cap_w) - draws.share(from_w)) * span_w

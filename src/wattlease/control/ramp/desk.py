@@ -8,7 +8,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec import structs
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
@@ -151,7 +151,8 @@ class RampDesk:
         overdue_w = self._saves.claimed_w + dips_claim_w(snapshot) + _late_caps_w(snapshot)
         standing = StandingClaims(swings.claim, overdue_w + self._retried.claim_w(snapshot))
         settle_s = snapshot.ratings.pause_settle_s + max(snapshot.inventory.lags_s, default=0.0)
-        self.book.stand(standing, replace(snapshot.ratings, pause_settle_s=settle_s), snapshot.now)
+        ratings = structs.replace(snapshot.ratings, pause_settle_s=settle_s)
+        self.book.stand(standing, ratings, snapshot.now)
         if self.book.minute:
             self.book.minute.follow(snapshot)
         return swings
