@@ -11,7 +11,7 @@ from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.lever import SLOPE_S
+from wattlease.model.lever import SLOPE_S, SLOPE_STEPS
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
@@ -105,7 +105,8 @@ def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
     # A new cap would put off the rest of the last one's rise, past the time that it has claimed.
     young = changes.capped_at[at] + snapshot.ratings.cap_settle_s > snapshot.now
     fit &= ~(run & young & (changes.from_w[at] < snapshot.cap_w[at] - 1))
-    fit &= changes.rose_at[at] + SLOPE_S <= snapshot.now
+    last_step_s = SLOPE_S * (1 - 1 / SLOPE_STEPS) + snapshot.draws.lag_s[at]
+    fit &= changes.rose_at[at] + last_step_s + snapshot.ratings.pause_settle_s <= snapshot.now
     # An agent that has yet to obey a lowering would take its raise from higher up.
     fit &= ~throttled | (snapshot.top_cap_w[at] <= snapshot.cap_w[at] + 1)
     # A job resumed or launched under a cap that is still falling would overshoot its claim.

@@ -423,7 +423,8 @@ class Changes:
         # A rating is the longest that a cap takes, so a raise that is taken back may be over.
         top_w = np.maximum(from_w, had_w * ((to_w < had_w) & ~lapsed)).astype(np.float32)
         # So does one whose throttle is loosened under such a cap.
-        loosest_w = np.maximum(self._cap_w[at], self._rise_cap_w[at])
+        taken_back_w = self._rise_cap_w[at] * (self._rise_cap_w[at] > order_w + 1)
+        loosest_w = np.maximum(self._cap_w[at], taken_back_w)
         loosest_w = np.maximum(loosest_w, order_w * (from_w > to_w + 1))
         was_w = its.under_w(loosest_w, top_w, ran)
         # Its meter may be ahead of what has been learned of its job.
