@@ -13,7 +13,7 @@ PUSH_S = 0.15
 """At this pace, two relays need 3 s for an order to every server."""
 
 
-def slow_down(live, push_s):
+def slow_down(live, push_s, relays=None):
     """As on starved cores, where a relay has a thousand servers and not twenty."""
     pushed, free_at = set(), {}
 
@@ -25,7 +25,7 @@ def slow_down(live, push_s):
             free_at[relay] = max(free_at.get(relay, 0), live.world.now) + push_s
             relay.later(free_at[relay] - live.world.now, relay._lease, slot, lease)
 
-    for relay in live.cluster.relays:
+    for relay in relays or live.cluster.relays:
         relay.core._to_agent = partial(send, relay)
 
 

@@ -18,6 +18,7 @@ from wattlease.model.api import Caller, Enrol, GetStatus, Outcome, Problem, Requ
 from wattlease.model.calls import Call
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
+from wattlease.model.timeline import EventTimes
 from wattlease.replication.access import Access, TokenRecord
 from wattlease.security.tokens import API_PREFIX, hashed
 from wattlease.system import clock as system_clock
@@ -69,6 +70,9 @@ class ControllerPort(Protocol):
     def health(self) -> HealthPort: ...
     def calendar_s(self) -> float:
         """The cluster's time, in seconds since 1970."""
+
+    def event_times(self) -> EventTimes | None:
+        """As far as this controller has applied the log. A fleet's events are not timed."""
 
     def counts(self) -> Mapping[str, int]:
         """How often the transport has dropped something, by cause."""
@@ -158,7 +162,8 @@ class Gateway:
         return caller._replace(call=call)
 
     async def forward(self, request: Request, caller: Caller) -> bytes:
-        ask = partial(self._controller.request, request, *caller)
+        name, role, token, call, _ = caller
+        ask = partial(self._controller.request, request, name, role, token, call)
         if not isinstance(request, GetStatus):
             return answered(await ask())
         if caller not in self._statuses:

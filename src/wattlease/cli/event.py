@@ -18,6 +18,7 @@ from wattlease.cli.event_text import (
     render_amendment,
     render_event,
     render_preview,
+    render_timed_event,
 )
 from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, RackOption, fresh_id, name
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
@@ -171,9 +172,9 @@ def amend(
 
 @app.command("show")
 def show_one(id: Id, output: FormatOption = Format.TEXT, config: ConfigOption = None) -> None:
-    """Show one event."""
+    """Show one event, and where its time went."""
     with connect(config) as client:
-        show(client.event(name("ID", id)), output, render_event)
+        show(client.event(name("ID", id)), output, render_timed_event)
 
 
 @app.command("list")

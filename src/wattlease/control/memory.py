@@ -55,6 +55,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the log allows
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
+  `Timelines`              events' times that are not yet logged, which then stay unknown
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
   `LadderOrders.*`         what relays have just ordered. Servers report it to the next leader
   `Sparing`                what a reserve would hold back if it fired now. A firing logs its own

@@ -35,6 +35,7 @@ from wattlease.model.calls import Call
 from wattlease.model.members import Checked, Listening, Members
 from wattlease.model.site import Relay, Site
 from wattlease.model.tasks import Parcel, ParcelTaken
+from wattlease.model.timeline import EventTimes
 from wattlease.persistence import genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.persistence.logwriter import LogWriter
@@ -227,6 +228,9 @@ class MemberDaemon(ABC, Generic[Core]):
 
     def calendar_s(self) -> float:
         return self._replica.calendar_s(clock.now())
+
+    def event_times(self) -> EventTimes | None:
+        return None
 
     def counts(self) -> dict[str, int]:
         return dict(self.links.drops)

@@ -94,6 +94,7 @@ def event_view_at(
         stacked_mw=event.stacked_w / 1e6,
         ordered_mw=None if event.ordered_w is None else event.ordered_w / 1e6,
         schedule=event.schedule,
+        timeline=None if listed else event.timeline,
     )
 
 

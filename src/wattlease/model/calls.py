@@ -1,8 +1,11 @@
 """A call is one change that a client asks for, however many copies of it are sent."""
 
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 from msgspec import Struct
+
+from wattlease.model.timing import LeaseTime
 
 LONGEST_CALL_S = 600.0
 """No expiry is further off. With the rate limits, this bounds what the ledger remembers."""
@@ -19,6 +22,15 @@ class Call(Struct, frozen=True, array_like=True, gc=False):
     """On the cluster's calendar. A copy that reaches the leader later does nothing."""
     sent_s: float | None = None
     """When its first copy was sent, on the same calendar."""
+
+
+class RequestArrival(NamedTuple):
+    """How a request got to its turn, on the leader's clock."""
+
+    at: LeaseTime
+    serving_since: LeaseTime
+    """When this leader became ready for requests."""
+    quorum_at: LeaseTime
 
 
 def held_up_since(call: Call | None, now_s: float) -> datetime | None:

@@ -47,6 +47,7 @@ FOR_THE_GRID = frozenset(
         ),
         *("leader", "ControllerView.name", "PeerView.name", "StoreRoom.name", "release"),
         *("SensorView.name", "reader", "unreached", "unreleased", "unchecked"),
+        *("LateServer.relay", "slow_relays"),
     )
 )
 """The only fields of free text that the grid is shown, besides its own requests."""

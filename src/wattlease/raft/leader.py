@@ -78,6 +78,10 @@ class RaftLeader:
             raise BusyError("too many entries are waiting to be committed")
         return self._append(data)
 
+    @property
+    def stored_index(self) -> int:
+        return self._own.durable
+
     def read(self, read_id: int) -> None:
         self._reads.append((self._serial + 1, read_id))
         ask_at = self._read_round_at + READ_GAP * self._local.heartbeat_s

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from wattlease import raft
 from wattlease.model import api
 from wattlease.model.api import Caller, Outcome, Problem, Reply, Request
+from wattlease.model.calls import RequestArrival
 from wattlease.model.lanes import HANDLING, Handling, Lane
 from wattlease.model.members import waiting_in_words
 from wattlease.model.schedules import JUDGING_S
@@ -94,7 +95,7 @@ class RequestRouter:
         self._waiting: dict[int, _Waiting] = {}
         self._counts: Counter[tuple[Lane, str]] = Counter()
         self._answers = Answers(boot, send)
-        self._sweep_at = LONG_AGO
+        self._sweep_at = self._routed_at = LONG_AGO
         self.backlog = Backlog()
         self.route: LeaderTerm | None = None
         """Where requests go, if a leader is serving."""
@@ -129,7 +130,7 @@ class RequestRouter:
                 self._assemble(message, now)
 
     def follow(self, route: LeaderTerm | None, now: LeaseTime) -> None:
-        self.route = route
+        self.route, self._routed_at = route, now
         self.backlog.clear()
         self._sweep(now)
 
@@ -137,6 +138,9 @@ class RequestRouter:
         """A quorum has shown that this controller still led after the request arrived."""
         if waiting := self._waiting.get(number):
             waiting.queued_at = now
+            if isinstance(waiting.request, api.SubmitEvent):
+                arrival = RequestArrival(waiting.arrived_at, self._routed_at, now)
+                waiting.caller = waiting.caller._replace(arrival=arrival)
             if waiting.line == "event":
                 self.hushed_until = min(self.hushed_until, now)
             ticket = Ticket(self._due(waiting), number, waiting.handling.light)
@@ -167,7 +171,7 @@ class RequestRouter:
             self._finish(number, Problem("unavailable", "the leader changed during the request"))
             return
         if route.leader != self._node.name:
-            (actor, role, token, call), oldest = waiting.caller, next(iter(self._waiting))
+            (actor, role, token, call, _), oldest = waiting.caller, next(iter(self._waiting))
             ask = wire.ForwardedRequest(
                 number, actor, waiting.request, role, self._boot, oldest, token, call
             )

@@ -123,6 +123,11 @@ class Grants:
             relay = first if relay != first else int(self._inventory.second_relay[server])
         self.links[relay].tasks.append((server, task))
 
+    @property
+    def pushed_by(self) -> Ints:
+        """By server: the relay that is the first to push its orders."""
+        return self._pushers.relay
+
     def offset_s(self, relay: str) -> float:
         """What takes a time on a relay's clock to ours."""
         return self.links[self._index_of[relay]].offset_s

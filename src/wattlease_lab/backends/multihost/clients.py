@@ -13,6 +13,7 @@ from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.views import Status
 from wattlease.system.limits import raise_file_limit
 from wattlease_lab.backends.local.run import beside
+from wattlease_lab.backends.local.timing import follow_timelines
 from wattlease_lab.backends.multihost.acceptances import announce
 from wattlease_lab.backends.multihost.fleet_prepared import FLEET_FOLDER, PreparedFleet
 from wattlease_lab.backends.multihost.layout import Machine
@@ -145,7 +146,10 @@ async def run_clients(
         await site.open(stack)
         await site.until_steady(prepared.plan.lead_s + SETTLE_S)
         await _begin(site)
-        async with beside(site.compare_clocks(), site.move_jobs(genesis, move_every_s)):
+        timelines = follow_timelines(
+            genesis.scenario, prepared.profile("read"), site.log, site.log.write
+        )
+        async with beside(site.compare_clocks(), site.move_jobs(genesis, move_every_s), timelines):
             end_s = genesis.scenario.duration_s + TAIL_S / 2
             await live.play(live.LiveSite(genesis, site.log, prepared.profile), until_s=end_s)
     site.finish()

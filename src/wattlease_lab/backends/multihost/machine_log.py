@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from wattlease_lab import record
+from wattlease_lab.backends.local.timing import Sampled, Timed
 from wattlease_lab.backends.multihost.layout import SpreadError
 from wattlease_lab.driver.history import HistoryRecorder
 
@@ -86,7 +87,8 @@ class Closed(_LogLine, tag="closed"):
     pass
 
 
-Entry = record.Line | Opened | Began | Listed | Logged | Spent | Skew | Injected | Summary | Closed
+_Measured = Spent | Skew | Sampled | Timed
+Entry = record.Line | Opened | Began | Listed | Logged | _Measured | Injected | Summary | Closed
 
 
 class MachineLog(HistoryRecorder):
@@ -147,6 +149,8 @@ def _to_clients_clock(machine_runs: list[MachineRun]) -> None:
             entry.t_s -= by_s
             if isinstance(entry, Listed) and entry.since_s is not None:
                 entry.since_s -= by_s
+            if isinstance(entry, Timed):  # Its time is by the controllers' calendar.
+                entry.t_s += clients_s
 
 
 def _read(path: Path) -> MachineRun:

@@ -125,7 +125,7 @@ class SimProcess:
         self._held_down = 1
         self._frozen = 0
         self._inbox: deque[tuple[Action, tuple[Any, ...]]] = deque()
-        self._busy_until = 0.0
+        self._busy_until = self.computed_s = 0.0
         self._backlog: deque[tuple[int, Action, tuple[Any, ...]]] = deque()
         self._timer_at = inf
         self._ticks = (0, 0)
@@ -209,6 +209,7 @@ class SimProcess:
     def compute(self, seconds: float) -> None:
         """Take this long over the present step. Timers and messages wait in line meanwhile."""
         self._busy_until = self.world.now + self.busy_s + seconds
+        self.computed_s += seconds
         self.world.after(self.busy_s + LATENESS_S[0], self._catch_up)
 
     def _catch_up(self) -> None:

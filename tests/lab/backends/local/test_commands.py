@@ -116,6 +116,8 @@ def test_an_offer_is_taken_and_kept_through_the_leaders_death(folder):
     figures = json.loads((folder / "out/figures.json").read_text())
     assert figures["figures"]["events"][1]["delivery"] >= 1
     assert figures["elections"] >= 1
+    assert [event["id"] for event in figures["times"]["events"]] == ["big", "big-offer"]
+    assert "Where the time of big-offer went" in printed and "COMPUTING  KERNEL  DISK" in printed
 
 
 @pytest.mark.full
