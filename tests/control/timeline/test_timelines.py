@@ -9,7 +9,7 @@ from tests.control.timeline import holdups
 from tests.control.timeline.holdups import calm_site, shed, timeline_of
 from wattlease.control.leader import Leader
 from wattlease.model import api
-from wattlease.model.calls import Call
+from wattlease.model.calls import LONGEST_CALL_S, Call
 from wattlease.model.privacy import HIDDEN, visible
 from wattlease.model.timeline_words import steps, summary
 from wattlease_lab.backends.simulated.network import NetworkConditions
@@ -164,6 +164,15 @@ def test_a_request_that_waits_for_an_election_says_so():
     timeline = timeline_of(live)
     assert timeline.received.timestamp() == pytest.approx(sent_s, abs=0.01)
     assert timeline.longest == "election" and timeline.leader == live.cluster.leader().name
+
+
+def test_a_client_cannot_claim_to_have_waited_for_years():
+    live = LiveSite()
+    leader, now_s = live.cluster.leader(), live.world.calendar().timestamp()
+    caller = api.Caller("grid", "grid", call=Call("key", now_s + 10, sent_s=1.0))
+    request = api.EventRequest("e", 10, 30, drop_mw=0.01, start=live.world.calendar(60))
+    leader.call(leader.life, leader.request, api.SubmitEvent(request), lambda _: None, caller)
+    assert timeline_of(live).waits_s["election"] < 1 + LONGEST_CALL_S
 
 
 def test_a_refusal_has_its_times():

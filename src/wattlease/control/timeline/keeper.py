@@ -18,7 +18,7 @@ from wattlease.control.timeline.watch import DigestRows, OrderBatch, ServerWatch
 from wattlease.ledger.entries import EventsTimed
 from wattlease.ledger.records import EventRecord
 from wattlease.model.api import Caller
-from wattlease.model.calls import RequestArrival
+from wattlease.model.calls import LONGEST_CALL_S, RequestArrival
 from wattlease.model.timeline import WATCH_S, Timeline
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
@@ -70,7 +70,8 @@ class Timelines:
         arrival = (caller and caller.arrival) or RequestArrival(now, LONG_AGO, now)
         at = arrival.at
         if caller and caller.call and caller.call.sent_s is not None:
-            at = min(at, caller.call.sent_s - clock.seconds(0))
+            # It is the client's word, and one wild figure would spoil the metrics' sums for good.
+            at = max(min(at, caller.call.sent_s - clock.seconds(0)), at - LONGEST_CALL_S)
         self._sheddings.pop(event.request.id, None)
         self._marks[event.request.id] = Marks(
             self._node.name, clock.calendar(at), at, arrival, now, self._stopwatch(), gated
@@ -166,6 +167,7 @@ class Timelines:
         return shedding.watch.is_read and now > shedding.until
 
     def _log(self, now: LeaseTime) -> None:
+        self._unstored = [x for x in self._unstored if not x.logged or now < x.logged.at + WATCH_S]
         decided = ((name, x.decided) for name, x in self._marks.items() if not x.logged)
         self._forget([name for name, lap in decided if lap and now > lap.at + LOST_S])
         names = [name for name in self._marks | self._sheddings if self._is_whole(name, now)]

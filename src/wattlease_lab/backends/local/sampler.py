@@ -93,9 +93,8 @@ def _sample(order: SampleProcesses, parent: Parent) -> Samples:
         samples.at.append((began + (now := clock.now())) / 2)
         since_s = min((now - at for at in order.requests_at if at - 0.2 <= now), default=0.0)
         rest_s = max(PERIOD_S, (now - began) * (1 / BUSY_SHARE - 1), SPACING * since_s)
-        parent.receive(
-            SampleProcesses, rest_s
-        )  # No order comes now, but this ends if the parent does.
+        # No order comes now, but unlike a sleep this ends if the parent does.
+        parent.receive(SampleProcesses, rest_s)
     for processes in groups.values():
         for each in processes:
             each.close()
