@@ -10,7 +10,6 @@ from msgspec import Struct
 
 from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.timeline import WATCH_S, Timeline
-from wattlease.model.views import EventView
 from wattlease.security.profile import Profile
 from wattlease_lab.backends.local.blueprint import Blueprint
 from wattlease_lab.backends.local.nodes import Nodes
@@ -103,25 +102,19 @@ async def follow_timelines(
 ) -> None:
     """Each is read soon after its answer, since a drill may end with its controllers dead."""
 
-    async def read(name: str, until_s: float) -> EventView | None:
-        view = None
-        while clock.now_s() < until_s:
+    async def follow(name: str, event: ScenarioEvent) -> None:
+        await clock.until(event.at_s + ASK_S)
+        while clock.now_s() < event.at_s + event.notice_s + event.deadline_s + WATCH_S + AFTER_S:
             with suppress(ApiError):
                 view = await client.event(name)
-            if view and (timeline := view.timeline):
-                keep(Timed(clock.time_of(timeline.received), name, timeline))
-                if timeline.logged_s is not None and (timeline.servers or view.result == "refused"):
-                    break
+                if timeline := view.timeline:
+                    keep(Timed(clock.time_of(timeline.received), name, timeline))
+                    if timeline.logged_s and (timeline.servers or view.result == "refused"):
+                        return
             await asyncio.sleep(ASK_S)
-        return view
-
-    async def follow(event: ScenarioEvent) -> None:
-        await clock.until(event.at_s + ASK_S)
-        until_s = event.at_s + event.notice_s + event.deadline_s + WATCH_S + AFTER_S
-        view = await read(event.id, until_s)
-        if event.take_offer and view and view.result == "refused":
-            await read(offer_id(event.id), max(until_s, clock.now_s() + AFTER_S))
 
     async with AsyncClient(profile, timeout_s=AFTER_S) as client, asyncio.TaskGroup() as group:
         for event in scenario.events:
-            group.create_task(follow(event))
+            group.create_task(follow(event.id, event))
+            if event.take_offer:
+                group.create_task(follow(offer_id(event.id), event))
