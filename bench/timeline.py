@@ -27,9 +27,9 @@ def time_hooks(rig, calls_s):
 
     def timed(hook):
         def call(*given):
-            began = time.perf_counter()
+            began = time.thread_time()
             hook(*given)
-            calls_s[rig.phase].append(time.perf_counter() - began)
+            calls_s[rig.phase].append(time.thread_time() - began)
 
         return call
 
