@@ -55,8 +55,8 @@ def _stages(event: EventTime, figures: EventFigures) -> Iterator[Row]:
         lever = "the quickest lever's rated time"
         yield "reach the target", _span(figures.time_to_target_s), span(event.reach_limit_s), lever
     if event.return_limit_s is not None:
-        ramp = "the drop, at the ramp limit"
-        yield "come back", _span(figures.recovery_s), span(event.return_limit_s), ramp
+        ramp = "95% of the drop, at the ramp limit"
+        yield "come back", _span(figures.return_s), span(event.return_limit_s), ramp
 
 
 def _phases(event: EventTime, figures: EventFigures) -> list[Row]:

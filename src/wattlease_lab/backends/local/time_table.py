@@ -10,7 +10,7 @@ from msgspec.structs import astuple
 from wattlease.model.timeline import Timeline
 from wattlease_lab.backends.local.sampler import TICK_S
 from wattlease_lab.backends.local.timing import Sampled, Timed
-from wattlease_lab.checks.figures import EventFigures
+from wattlease_lab.checks.figures import RETURNED_SHARE, EventFigures
 from wattlease_lab.record import DrillRecord, EventSent, Floats, StatusRead
 from wattlease_lab.scenario.schema import Scenario
 
@@ -63,7 +63,7 @@ class EventTime(Struct):
     reach_limit_s: float | None
     """The rated time of the quickest lever."""
     return_limit_s: float | None
-    """The drop, at the ramp limit."""
+    """95% of the drop, at the ramp limit."""
 
 
 class RequestTimes(Struct):
@@ -125,7 +125,8 @@ def _limits_s(scenario: Scenario, event: EventFigures) -> tuple[float | None, fl
     if event.target_mw is None:
         return None, None
     drop_mw, physics = max(event.baseline_mw - event.target_mw, 0.0), scenario.physics
-    return min(physics.pause_settle_s, physics.cap_settle_s), drop_mw / scenario.site.ramp_mw_per_s
+    return_s = RETURNED_SHARE * drop_mw / scenario.site.ramp_mw_per_s
+    return min(physics.pause_settle_s, physics.cap_settle_s), return_s
 
 
 def _roles(

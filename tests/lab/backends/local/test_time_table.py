@@ -53,7 +53,7 @@ def test_each_roles_time_and_each_limit_follow_from_what_was_seen():
     relays = event.roles[-1]
     assert (relays.processes, relays.since_s, relays.until_s) == pytest.approx((4, 0.25, 0.65))
     assert event.answer_limit.total_s == pytest.approx(4 * 0.01 + 0.1 + 0.1 * 0.4)
-    assert (event.reach_limit_s, event.return_limit_s) == pytest.approx((0.2, 20))
+    assert (event.reach_limit_s, event.return_limit_s) == pytest.approx((0.2, 19))
 
 
 def test_the_sampler_tells_computing_from_the_kernel_and_from_waiting(tmp_path):
