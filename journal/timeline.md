@@ -10,7 +10,7 @@ The leader is on a core for nearly all of a large site's answer, so whatever it 
 
 The leader's table has only each server's newest report, and a renewal overwrites it within a second. So the time of a confirmation is known only from the digest that brought it.
 
-These are at 300,000 servers, with 5% cut off and 274,900 ordered, on the leader of `bench/leader.py`. They are the thread's CPU on a crowded machine, where the whole answer took it 0.88 to 1.01 s.
+These are from commit `37f277f2`, before slices were deleted. They are at 300,000 servers, with 5% cut off and 274,900 ordered, on the leader of `bench/leader.py`. They are the thread's CPU on a crowded machine, where the whole answer took it 0.88 to 1.01 s.
 
 | | before the answer | afterwards | longest later step | runs |
 | --- | --- | --- | --- | --- |
@@ -60,7 +60,7 @@ The dashboard's queries were run against a real Prometheus that scraped a local 
 ## In a drill
 
 The daemons hold no code for this. A helper process reads `schedstat` and `stat` in `/proc` around each request, so that the clients' own process stays free.
-That gives the time on a core and the wait for one exactly, but the kernel's share only in ticks of 10 ms. Delay accounting for disks is off by default, so a process counts as on disk when a sample finds one of its threads so.
+That gives the time on a core and the wait for one to within a scheduler's tick, but the kernel's share only in ticks of 10 ms. Delay accounting for disks is off by default, so a process counts as on disk when a sample finds one of its threads so.
 
 One run of 12,000 servers, on 20 cores that other work shared, for 6 MW in 10 s:
 
