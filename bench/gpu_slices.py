@@ -21,7 +21,7 @@ from programs.gpu_training import KINDS
 from wattlease.agent.stop_meter import StopMeter
 from wattlease.agent.stop_watch import StopWatch
 from wattlease.devices.chips import SAMPLE_S, Bank, ChipControl
-from wattlease.devices.nvml import open_gpus
+from wattlease.devices.nvml import NvidiaDriver
 from wattlease.devices.power import ServerPower
 from wattlease.model.jobs import JobSpec
 from wattlease.model.site import ServerType
@@ -138,7 +138,7 @@ def main():
     parser.add_argument("--signals", action="store_true", help="do without cgroups")
     parser.add_argument("--readings", type=Path, default=os.devnull, help="appends JSON lines")
     given = parser.parse_args()
-    gpu = open_gpus(pynvml)[0]
+    gpu = NvidiaDriver(lambda: pynvml).boards()[0]
     print(f"{gpu.model}, empty: {gpu.draw_w():.0f} W", flush=True)
     for kind in given.kinds:
         options = given.least_run, not given.signals, given.idle_w

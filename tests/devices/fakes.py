@@ -112,14 +112,42 @@ class FakePowercap:
 
 
 class Board:
+    """Its draw above idle goes with its clock, and the square of a voltage that has a floor."""
+
+    idle_w = 120.0
+    steps_mhz = range(345, 1981, 15)
+
     def __init__(self, want_w):
         self.want_w = want_w
         self.limit_mw = 700_000
         self.lost = False
+        self.lock_mhz = None
+        self.floor_w = None
+
+    def _draw_at(self, mhz):
+        share = mhz / self.steps_mhz[-1]
+        return self.want_w - max(0, self.want_w - self.idle_w) * (1 - share * max(0.7, share) ** 2)
+
+    @property
+    def busy(self):
+        return self.want_w > self.idle_w
+
+    @property
+    def _highest_mhz(self):
+        return self.lock_mhz[1] if self.lock_mhz else self.steps_mhz[-1]
+
+    @property
+    def mhz(self):
+        allowed = [
+            mhz
+            for mhz in self.steps_mhz
+            if self.busy and mhz <= self._highest_mhz and self._draw_at(mhz) <= self.limit_mw / 1000
+        ]
+        return max(allowed, default=self.steps_mhz[0])
 
     @property
     def draw_w(self):
-        return min(self.want_w, self.limit_mw / 1000)
+        return max(min(self._draw_at(self._highest_mhz), self.limit_mw / 1000), self.floor_w or 0)
 
 
 class FakeNvml:
@@ -128,6 +156,8 @@ class FakeNvml:
     NVMLError = pynvml.NVMLError
     NVML_SUCCESS = pynvml.NVML_SUCCESS
     NVML_FI_DEV_POWER_INSTANT = pynvml.NVML_FI_DEV_POWER_INSTANT
+    NVML_CLOCK_GRAPHICS = pynvml.NVML_CLOCK_GRAPHICS
+    nvmlClocksEventReasonGpuIdle = pynvml.nvmlClocksEventReasonGpuIdle
 
     def __init__(self, count=4, want_w=650.0):
         self.boards = [Board(want_w) for _ in range(count)]
@@ -138,15 +168,19 @@ class FakeNvml:
         self.settable = True
         self._generation = 0
         self._started = None
+        self.starts = 0
+        """The library counts them, and ends only at as many shutdowns."""
 
     def unload(self):
         self.loaded = False
         self._generation += 1
         for board in self.boards:
-            board.limit_mw = 700_000
+            board.limit_mw, board.lock_mhz = 700_000, None
 
     def _board(self, handle):
         generation, board = handle
+        if not self.starts:
+            raise pynvml.NVMLError(pynvml.NVML_ERROR_UNINITIALIZED)
         if not self.loaded or generation != self._generation:
             raise pynvml.NVMLError(pynvml.NVML_ERROR_DRIVER_NOT_LOADED)
         if board.lost:
@@ -158,11 +192,14 @@ class FakeNvml:
             raise pynvml.NVMLError(pynvml.NVML_ERROR_DRIVER_NOT_LOADED)
         if self._started is None:
             self._started = self._generation
+        self.starts += 1
 
     def nvmlShutdown(self):
         if self._started is None:
             raise pynvml.NVMLError(pynvml.NVML_ERROR_UNINITIALIZED)
-        self._started = None
+        self.starts -= 1
+        if not self.starts:
+            self._started = None
 
     def nvmlDeviceGetCount(self):
         return len(self.boards)
@@ -175,13 +212,54 @@ class FakeNvml:
         return "NVIDIA H200"
 
     def nvmlDeviceGetFieldValues(self, handle, fields):
-        assert fields == [pynvml.NVML_FI_DEV_POWER_INSTANT]
-        board, value = self._board(handle), pynvml.c_nvmlFieldValue_t()
-        if self.instant:
-            value.value.uiVal = int(board.draw_w * 1000)
-        else:
-            value.nvmlReturn = pynvml.NVML_ERROR_NOT_SUPPORTED
-        return [value]
+        board, values = self._board(handle), []
+        known = {pynvml.NVML_FI_DEV_POWER_INSTANT: int(board.draw_w * 1000)} if self.instant else {}
+        if board.floor_w is not None:
+            known[pynvml.NVML_FI_PWR_SMOOTHING_ENABLED] = int(board.floor_w > 0)
+            known[pynvml.NVML_FI_PWR_SMOOTHING_APPLIED_TMP_FLOOR] = board.floor_w or 630
+        for field in fields:
+            values.append(value := pynvml.c_nvmlFieldValue_t())
+            if field in known:
+                value.valueType, value.value.uiVal = (
+                    pynvml.NVML_VALUE_TYPE_UNSIGNED_INT,
+                    known[field],
+                )
+            else:
+                value.nvmlReturn = pynvml.NVML_ERROR_NOT_SUPPORTED
+        return values
+
+    def nvmlDeviceGetClockInfo(self, handle, kind):
+        assert kind == pynvml.NVML_CLOCK_GRAPHICS
+        return self._board(handle).mhz
+
+    def nvmlDeviceGetCurrentClocksEventReasons(self, handle):
+        return 0 if self._board(handle).busy else pynvml.nvmlClocksEventReasonGpuIdle
+
+    def nvmlDeviceGetSupportedMemoryClocks(self, handle):
+        self._board(handle)
+        return [3201, 2201]
+
+    def nvmlDeviceGetSupportedGraphicsClocks(self, handle, memory_mhz):
+        if memory_mhz not in self.nvmlDeviceGetSupportedMemoryClocks(handle):
+            raise pynvml.NVMLError(pynvml.NVML_ERROR_NOT_FOUND)
+        return list(reversed(self._board(handle).steps_mhz))
+
+    def nvmlDeviceSetGpuLockedClocks(self, handle, lowest_mhz, highest_mhz):
+        if not (isinstance(lowest_mhz, int) and isinstance(highest_mhz, int)):
+            raise TypeError("ctypes takes only an integer")
+        if lowest_mhz > highest_mhz:
+            raise pynvml.NVMLError(pynvml.NVML_ERROR_INVALID_ARGUMENT)
+        self._lock(handle, (lowest_mhz, highest_mhz))
+
+    def nvmlDeviceResetGpuLockedClocks(self, handle):
+        self._lock(handle, None)
+
+    def _lock(self, handle, lock_mhz):
+        board = self._board(handle)
+        if not self.settable:
+            raise pynvml.NVMLError(pynvml.NVML_ERROR_NO_PERMISSION)
+        board.lock_mhz = lock_mhz
+        self.after_set()
 
     def nvmlDeviceGetPowerUsage(self, handle):
         return int(self._board(handle).draw_w * 1000)

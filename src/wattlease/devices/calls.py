@@ -25,6 +25,10 @@ class DriverCalls:
         now = time.monotonic()
         return sum(now - at > HUNG_S for at in list(self._began_at.values()))
 
+    @property
+    def under_way(self) -> bool:
+        return bool(self._began_at)
+
     def call(self, part: str, action: Callable[..., Answer], *arguments: object) -> Answer:
         began_at = time.monotonic()
         if self._began_at.setdefault(part, began_at) is not began_at:

@@ -53,6 +53,14 @@ class MissingChip:
     draw_w = range_w = limit_w = set_limit = limits = restore = _fail
 
 
+def counted(gpus: Sequence[Chip], count: int) -> Found:
+    """A GPU that the driver has dropped still draws power, which a sum of the others would hide."""
+    if len(gpus) != count:
+        cause = f"the driver shows {len(gpus)} GPUs, but the site file says {count}"
+        return [MissingChip("a missing GPU", cause), *gpus], []
+    return gpus, []
+
+
 class _IsolatedChip:
     def __init__(self, chip: Chip, calls: DriverCalls) -> None:
         self.name = chip.name

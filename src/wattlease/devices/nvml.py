@@ -1,22 +1,30 @@
 """NVIDIA GPUs, through nvidia-ml-py. Its powers are whole milliwatts."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from wattlease.devices.chips import Found, MissingChip
+from wattlease.devices.clock_locks import ClockSetting
 from wattlease.devices.control import Limits
 from wattlease.model.ports import DeviceError
 
 MILLI = 1000
 STEP_W = 1.0
+FLOOR_FIELDS = (251, 255)
+"""Whether power smoothing is on, and its floor in whole watts. Older bindings lack their names."""
+FIELD_MEMBERS = ("dVal", "uiVal", "ulVal", "ullVal", "sllVal", "siVal", "usVal")
+"""Where a field's value lies, by its `valueType`."""
+FREE, LOCKED = "free", "locked"
 
 Library = Any
 """The `pynvml` module, which has no types, or a stand-in for it."""
 
 
 class Gpu:
-    def __init__(self, library: Library, index: int) -> None:
+    def __init__(self, library: Library, index: int, own_lock: tuple[int, int] | None) -> None:
+        """`own_lock` is the owner's lock on its clock, which NVML has no call to read."""
+        self._own_lock = own_lock
+        self._steps_mhz: list[int] = []
         self._nvml = library
         self.name = f"GPU {index}"
         self._index = index
@@ -52,7 +60,19 @@ class Gpu:
         with _explained(self._nvml, self.name):
             lowest_mw, _ = self._nvml.nvmlDeviceGetPowerManagementLimitConstraints(self._handle)
             default_mw = self._nvml.nvmlDeviceGetPowerManagementDefaultLimit(self._handle)
-        return lowest_mw / MILLI, default_mw / MILLI
+        default_w = default_mw / MILLI
+        return max(lowest_mw / MILLI, min(self.power_floor_w(), default_w)), default_w
+
+    def power_floor_w(self) -> float:
+        with _explained(self._nvml, self.name):
+            fields = self._nvml.nvmlDeviceGetFieldValues(self._handle, list(FLOOR_FIELDS))
+        enabled, floor_w = (
+            getattr(field.value, FIELD_MEMBERS[field.valueType])
+            if field.nvmlReturn == self._nvml.NVML_SUCCESS
+            else 0
+            for field in fields
+        )
+        return float(floor_w) if enabled else 0.0
 
     def limit_w(self) -> float:
         with _explained(self._nvml, self.name):
@@ -76,24 +96,72 @@ class Gpu:
     def restore(self, limits: Limits) -> None:
         self.set_limit(limits[self.name])
 
+    def busy_mhz(self) -> int | None:
+        nvml = self._nvml
+        with _explained(nvml, self.name):
+            reasons = nvml.nvmlDeviceGetCurrentClocksEventReasons(self._handle)
+            mhz: int = nvml.nvmlDeviceGetClockInfo(self._handle, nvml.NVML_CLOCK_GRAPHICS)
+        return None if reasons & nvml.nvmlClocksEventReasonGpuIdle else mhz
 
-def open_gpus(library: Library) -> list[Gpu]:
-    """Start the library afresh: handles from before a driver's reload are useless."""
-    with suppress(Exception):  # It may not have been started.
-        library.nvmlShutdown()
-    with _explained(library, "the NVIDIA driver"):
-        library.nvmlInit()
-        count = library.nvmlDeviceGetCount()
-    return [Gpu(library, index) for index in range(count)]
+    def clock_setting(self) -> ClockSetting:
+        if self._own_lock:
+            return ClockSetting(*self._own_lock, LOCKED)
+        return ClockSetting(self._steps()[0], self._steps()[-1], FREE)
+
+    def lockable_mhz(self, found: ClockSetting) -> Sequence[int]:
+        return self._steps()
+
+    def lock(self, mhz: int) -> None:
+        with _explained(self._nvml, self.name):
+            self._nvml.nvmlDeviceSetGpuLockedClocks(self._handle, self._steps()[0], mhz)
+
+    def unlock(self, found: ClockSetting) -> None:
+        nvml = self._nvml
+        with _explained(nvml, self.name):
+            if found.mode == LOCKED:
+                nvml.nvmlDeviceSetGpuLockedClocks(self._handle, found.lowest_mhz, found.highest_mhz)
+            else:
+                nvml.nvmlDeviceResetGpuLockedClocks(self._handle)
+
+    def _steps(self) -> list[int]:
+        """The clocks that go with the memory's highest, at which a busy GPU runs."""
+        if not self._steps_mhz:
+            nvml = self._nvml
+            with _explained(nvml, self.name):
+                memory_mhz = max(nvml.nvmlDeviceGetSupportedMemoryClocks(self._handle), default=0)
+                steps = nvml.nvmlDeviceGetSupportedGraphicsClocks(self._handle, memory_mhz)
+            if not steps:
+                raise DeviceError(f"{self.name} has no clock that can be locked")
+            self._steps_mhz = sorted(steps)
+        return self._steps_mhz
 
 
-def find_gpus(library: Library, count: int) -> Found:
-    gpus = open_gpus(library)
-    # A GPU that the driver has dropped still draws power, which a sum of the others would hide.
-    if len(gpus) != count:
-        cause = f"the driver shows {len(gpus)} GPUs, but the site file says {count}"
-        return [MissingChip("a missing GPU", cause), *gpus], []
-    return gpus, []
+class NvidiaDriver:
+    """One hold on the library, which counts its starts: the cap and the throttle each have one."""
+
+    def __init__(
+        self, load: Callable[[], Library], own_lock: tuple[int, int] | None = None
+    ) -> None:
+        self._load, self._own_lock = load, own_lock
+        self._started: Library | None = None
+
+    def boards(self) -> list[Gpu]:
+        """Start the library afresh: handles from before a driver's reload are useless."""
+        self.close()
+        library = self._load()
+        with _explained(library, "the NVIDIA driver"):
+            library.nvmlInit()
+            self._started = library
+            count = library.nvmlDeviceGetCount()
+        return [Gpu(library, index, self._own_lock) for index in range(count)]
+
+    clocked = boards
+
+    def close(self) -> None:
+        library, self._started = self._started, None
+        if library is not None:
+            with suppress(library.NVMLError):
+                library.nvmlShutdown()
 
 
 @contextmanager
