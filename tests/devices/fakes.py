@@ -3,15 +3,18 @@
 import base64
 import errno
 import json
+import os
 import threading
 import time
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pynvml
 
 from wattlease.devices.factory import Drivers
 
+NO_BUS = Path(os.devnull)
 WRAP_UJ = 262_143_328_850
 
 
@@ -298,7 +301,7 @@ class FakeServer:
         self.clock = clock or FakeClock()
         self.powercap = FakePowercap(self.clock, cpu_w, amd=amd)
         self.nvml = FakeNvml(4, gpu_w)
-        self.machine = Drivers(self.powercap, lambda: self.nvml, self.clock)
+        self.machine = Drivers(self.powercap, lambda: self.nvml, self.clock, pci_devices=NO_BUS)
 
     @property
     def cpu_limits_w(self):
@@ -357,6 +360,10 @@ class FakeBmc:
         self._server.server_close()
 
     busy = ()
+    password = "secret"
+    refusals = most_refusals = 0
+    """Of the password, in a row, which is what locks an account."""
+    reset_answer = None
 
     def sent(self, method):
         return [body for seen, _, body in self.requests if seen == method]
@@ -364,8 +371,14 @@ class FakeBmc:
     def answer(self, method, path, headers, body):
         self.requests.append((method, path, body))
         self.answering.wait()
-        if headers["Authorization"] != f"Basic {base64.b64encode(b'root:secret').decode()}":
+        right = base64.b64encode(f"root:{self.password}".encode()).decode()
+        if headers["Authorization"] != f"Basic {right}":
+            self.refusals += 1
+            self.most_refusals = max(self.most_refusals, self.refusals)
             return 401, _error("no")
+        self.refusals = 0
+        if method == "POST" and self.reset_answer:
+            return self.reset_answer
         if method == "POST" and path == RESET:
             return self._reset(body["ResetType"])
         if path in self.busy:

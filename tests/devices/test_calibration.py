@@ -36,12 +36,14 @@ class SlowServer:
         self._rng = random.Random(1)
         self._busy_w = busy_w
         self._cap, self._want = Ramp(self.clock, 3000, 2.0), Ramp(self.clock, busy_w, 0.4)
+        self.share = Ramp(self.clock, 1.0, 0.3)
         self.cap_w = 3000.0
         self.on_freeze = lambda: None
 
     def draw_w(self):
         seen = self.clock.now - 0.5
-        return min(self._cap.at(seen), self._want.at(seen)) * self._rng.gauss(1, 0.005)
+        free_w = min(self._cap.at(seen), self._want.at(seen))
+        return (900 + self.share.at(seen) * (free_w - 900)) * self._rng.gauss(1, 0.005)
 
     def set_cap(self, cap_w):
         self.cap_w = cap_w
@@ -63,8 +65,8 @@ class SlowServer:
     def thaw(self):
         self._want.move(self._busy_w)
 
-    def calibrate(self, watch_s=10):
-        return calibrate(self, self, self.clock, (0, 0), watch_s=watch_s, rounds=3)
+    def calibrate(self, watch_s=10, **more):
+        return calibrate(self, self, self.clock, (0, 0), watch_s=watch_s, rounds=3, **more)
 
 
 def test_known_levels_and_times_are_found_and_the_cap_is_restored():
@@ -119,3 +121,27 @@ def test_every_chips_setting_is_restored_after_an_interrupt():
 def test_a_load_that_cannot_start_is_an_error(tmp_path):
     with pytest.raises(DeviceError, match="cannot start"):
         ProcessLoad([str(tmp_path / "none")])
+
+
+def test_a_throttles_depth_and_time_are_measured_and_it_is_let_go():
+    server = SlowServer()
+    found = server.calibrate(set_share=lambda share: server.share.move(max(share, 0.3)))
+    assert found.throttle.first_share == pytest.approx(0.3, abs=0.01)
+    assert found.throttle.settle_s == pytest.approx(0.3, abs=0.1)
+    assert found.throttle.deepest_w == pytest.approx(900 + 0.3 * 1100, 0.01)
+    assert (found.min_cap_w, server.share.to_w) == (pytest.approx(2000, 0.01), 1)
+
+
+def test_a_throttle_with_no_effect_gets_no_time():
+    assert SlowServer().calibrate(set_share=lambda _: None).throttle.settle_s is None
+
+
+def test_an_interrupt_lets_the_throttle_go():
+    def interrupted(share):
+        server.share.move(share)
+        if share < 1:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        (server := SlowServer()).calibrate(set_share=interrupted)
+    assert (server.share.to_w, server.cap_w) == (1, 3000)

@@ -1,3 +1,5 @@
+import threading
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -209,3 +211,12 @@ def test_a_lost_or_missing_gpu_is_an_error_not_a_lower_reading():
     server.nvml.boards.pop()
     with pytest.raises(DeviceError, match="shows 3 GPUs, but the site file says 4"):
         control.draw_w()
+
+
+def test_the_limits_of_all_gpus_are_written_side_by_side():
+    server = FakeServer()
+    control = control_of(server)
+    server.nvml.after_set = threading.Barrier(4, timeout=20).wait
+    for cap_w, limit_w in (1700, 200), (4100, 700):
+        control.set_cap(cap_w)
+        assert server.gpu_limits_w == [pytest.approx(limit_w, abs=15)] * 4

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from tests.devices.fakes import eventually
+from tests.devices.fakes import RESET, eventually
 from tests.devices.sites import redfish_table
 
 WATTLEASE = [sys.executable, "-c", "from wattlease.cli.main import main; main()"]
@@ -62,13 +62,14 @@ def test_doctor_reports_and_fails_a_server_that_cannot_be_capped(bmc, site_file)
     findings = json.loads(subprocess.check_output(command))
     assert bmc.limit == found
     written = {(method, path) for method, path, _ in bmc.requests if method != "GET"}
-    assert written == {("PATCH", bmc.power_path)}
+    assert written == {("PATCH", bmc.power_path), ("POST", RESET)}
+    assert bmc.sent("POST") == [{"ResetType": "On"}]
     assert {"subject": "server meter", "state": "ok", "detail": "810 W"} in findings
     bmc.limit["LimitException"] = "HardPowerOff"
     bmc.requests.clear()
     refused = subprocess.run(command[:-2], capture_output=True, text=True)
     assert (refused.returncode, "LogEventOnly" in refused.stdout) == (1, True)
-    assert {method for method, _, _ in bmc.requests} == {"GET"}
+    assert {path for method, path, _ in bmc.requests if method != "GET"} == {RESET}
 
 
 def test_calibrate_prints_site_file_lines_and_restores_the_limit(bmc, site_file):

@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from tests.devices.fakes import SYSTEM, FakeServer
 from tests.devices.sites import CHIPS, CPU, GPU, bmc_devices
 from wattlease.devices import settings
-from wattlease.devices.doctor import examine, survey
+from wattlease.devices.doctor import examine, examine_clocks, survey
+from wattlease.devices.factory import open_clock_locks
 
 
 def states(findings):
@@ -103,3 +104,35 @@ def test_a_limit_that_is_stored_and_not_held_fails(bmc, tmp_path):
 def test_a_reading_that_the_agent_would_reject_fails(bmc, tmp_path):
     bmc.resources[bmc.power_path]["PowerControl"][0]["PowerConsumedWatts"] = 20
     assert "far outside" in failure(examined(bmc_devices(bmc, tmp_path), CPU))
+
+
+OWN = settings.read({"devices": CHIPS}).types["gpu"]
+
+
+def test_the_gpus_throttle_is_tried_and_undone(tmp_path):
+    server, locks = FakeServer(), []
+    server.nvml.after_set = lambda: locks.append(server.nvml.boards[0].lock_mhz)
+    assert states(examine_clocks(OWN, tmp_path / "note", server.machine)) == {"GPU throttle": "ok"}
+    assert (345, 1875) in locks and not any(board.lock_mhz for board in server.nvml.boards)
+
+
+def test_a_throttle_in_force_is_left_alone(tmp_path):
+    server = FakeServer()
+    open_clock_locks(OWN, tmp_path / "note", server.machine).set_share(0.5)
+    [finding] = examine_clocks(OWN, tmp_path / "note", server.machine)
+    assert "50% of 1980 MHz" in finding.detail and server.nvml.boards[0].lock_mhz == (345, 990)
+
+
+def test_clocks_that_cannot_be_locked_or_a_power_floor_are_warned_of(tmp_path):
+    virtual, smoothed = FakeServer(), FakeServer()
+    virtual.nvml.settable, smoothed.nvml.boards[1].floor_w = False, 630
+    for server, cause in (virtual, "Permissions"), (smoothed, "floor of 630 W"):
+        [finding] = examine_clocks(OWN, tmp_path / cause, server.machine)
+        assert finding.state == "warning" and cause in finding.detail
+        assert not (tmp_path / cause).exists()
+    assert "lowest cap is" in failure(examined(CHIPS, replace(GPU, min_cap_w=1700), smoothed))
+
+
+def test_a_switch_that_may_only_be_read_is_warned_of(bmc, tmp_path):
+    bmc.reset_answer = 403, {}
+    assert states(examined(bmc_devices(bmc, tmp_path), CPU))["power-on"] == "warning"

@@ -26,7 +26,7 @@ from tests.devices.fakes import FakeServer, eventually
 from tests.devices.sites import CHIPS, GPU, bmc_devices, control_of, site_with
 from wattlease.daemons import metering
 from wattlease.daemons.switching import SwitchPool
-from wattlease.devices import calls, redfish, settings
+from wattlease.devices import bmc_password, calls, settings
 from wattlease.devices.doctor import examine_sensors
 from wattlease.devices.factory import (
     Drivers,
@@ -196,7 +196,7 @@ def test_one_bad_answer_of_a_bmc_at_any_request_costs_under_a_second(
     bmc, tmp_path, way, monkeypatch
 ):
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(redfish, "time", clock)
+    monkeypatch.setattr(bmc_password, "time", clock)
     use(control_of(bmc, tmp_path), 500)
     for number in range(len(bmc.requests)):
         bmc.limit["LimitInWatts"] = None
@@ -206,15 +206,6 @@ def test_one_bad_answer_of_a_bmc_at_any_request_costs_under_a_second(
         clock.now += 0.9
         control.set_cap(500)
         assert (bmc.limit["LimitInWatts"], control.draw_w()) == (500, 810), number
-
-
-def test_a_wrong_password_is_tried_once_a_minute_after_the_first_three(bmc, tmp_path, monkeypatch):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
-    monkeypatch.setattr(redfish, "time", clock)
-    control = control_of(bmc, tmp_path, password="wrong")
-    for clock.now in range(600):
-        use(control, 500)
-    assert len(bmc.requests) == 3 + 9
 
 
 @pytest.mark.parametrize("way", [*BMC_FAULTS, "bug"])

@@ -235,7 +235,7 @@ def test_a_lease_lifts_the_caps_of_devices_that_only_a_former_type_had(tmp_path,
         power.set_cap(watts)
         assert eventually(lambda: not power.cap_pending())
 
-    server, types = FakeServer(), {"cpu": {"rapl": "cap", "rest_w": "100W"}}
+    server, types = FakeServer(), {"cpu": {"rapl": "cap", "rest_w": "100W", "uncapped_gpus": 4}}
     free_w, rest = sum(server.gpu_limits_w), ("n0", server.machine, None, tmp_path)
     power = open_power({"devices": {"types": CHIPS["types"] | types}}, GPU, *rest)
     cap(GPU.min_cap_w)

@@ -8,13 +8,21 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.doctor import ServerOption, load_site, own_server, unwind_on_signals
+from wattlease.cli import places
+from wattlease.cli.doctor import (
+    ServerOption,
+    WatchdogOption,
+    load_site,
+    own_server,
+    unwind_on_signals,
+)
 from wattlease.cli.options import positive
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, print_json, warn
 from wattlease.config import quantities
 
 if TYPE_CHECKING:
-    from wattlease.devices.calibration import Calibration
+    from wattlease.devices.calibration import Calibration, SetShare
+    from wattlease.devices.settings import TypeSettings
 
 
 def command(
@@ -23,9 +31,10 @@ def command(
     server: ServerOption = None,
     watch: Annotated[str, typer.Option(help="How long to watch each step.")] = "15s",
     rounds: Annotated[int, typer.Option(min=1, max=100)] = 3,
+    watchdog: WatchdogOption = places.WATCHDOG,
     output: FormatOption = Format.TEXT,
 ) -> None:
-    """Measure this server's cap range, settle times and meter lag, and print site-file lines.
+    """Measure this server's caps, throttle and meter, and print site-file lines.
 
     Run it as root on a drained server, with its agent and guard stopped. It restores the limits.
     """
@@ -37,15 +46,24 @@ def command(
     program = _words(load)
     site = load_site(site_file)
     name, kind = own_server(site, server)
-    control = factory.open_control(settings.read(site.sections), kind, name)
+    devices = settings.read(site.sections)
+    control = factory.open_control(devices, kind, name)
     declared_w = site.type_named[kind].min_cap_w, site.type_named[kind].peak_w
     unwind_on_signals()
     try:
         warn(f"The limits are {dict(control.limits())}, and will be restored.")
-        warn(f"This takes {(1 + calibration.STEPS_PER_ROUND * rounds) * watch_s:.0f} s.")
+        set_share = _gpu_throttle(devices.types.get(kind), places.clock_note(watchdog))
+        steps = calibration.STEPS_PER_ROUND + calibration.THROTTLE_STEPS_PER_ROUND * bool(set_share)
+        warn(f"This takes {(1 + steps * rounds) * watch_s:.0f} s.")
         with closing(ProcessLoad(program)) as busy:
             found = calibration.calibrate(
-                control, busy, factory.HERE.clock, declared_w, watch_s=watch_s, rounds=rounds
+                control,
+                busy,
+                factory.HERE.clock,
+                declared_w,
+                watch_s=watch_s,
+                rounds=rounds,
+                set_share=set_share,
             )
     except DeviceError as error:
         fail(str(error), Exit.FAILED)
@@ -53,6 +71,20 @@ def command(
         print_json(found, indent=2)
     else:
         print(_site_file_lines(kind, found), end="")
+
+
+def _gpu_throttle(own: "TypeSettings | None", note: Path) -> "SetShare | None":
+    from wattlease.devices.factory import open_clock_locks
+    from wattlease.model.ports import DeviceError
+
+    if (locks := open_clock_locks(own, note)) is None:
+        return None
+    try:
+        locks.probe()
+    except DeviceError as error:
+        warn(f"The GPUs have no throttle to measure: {error}")
+        return None
+    return locks.set_share
 
 
 def _words(load: str) -> list[str]:
@@ -67,13 +99,28 @@ def _site_file_lines(kind: str, found: "Calibration") -> str:
     import tomli_w
 
     watts = {key: math.ceil(getattr(found, key)) for key in ("idle_w", "min_cap_w", "peak_w")}
-    ratings = {
-        key: math.ceil(getattr(found, key) * 1000) / 1000
-        for key in ("cap_settle_s", "pause_settle_s", "meter_lag_s", "meter_noise")
-    }
+    keys = ("cap_settle_s", "pause_settle_s", "meter_lag_s", "meter_noise")
+    measured = {key: getattr(found, key) for key in keys}
+    if found.throttle and found.throttle.settle_s:  # One rating serves both.
+        measured["pause_settle_s"] = max(found.pause_settle_s, found.throttle.settle_s)
+    ratings = {key: math.ceil(value * 1000) / 1000 for key, value in measured.items()}
     return (
         f"# The load drew {found.busy_w:.0f} W: that is its workload's busy_w.\n"
-        f"[[server_types]]\n{tomli_w.dumps({'name': kind, **watts})}\n"
+        f"{_throttle_lines(found)}[[server_types]]\n{tomli_w.dumps({'name': kind, **watts})}\n"
         f"# These hold for the whole site: keep the largest from all its server types.\n"
         f"[ratings]\n{tomli_w.dumps(ratings)}"
+    )
+
+
+def _throttle_lines(found: "Calibration") -> str:
+    from wattlease.devices.calibration import TRIED_SHARE
+
+    if (throttle := found.throttle) is None:
+        return ""
+    if throttle.settle_s is None:
+        return "# The throttle had no effect on this load.\n"
+    return (
+        f"# Asked for {TRIED_SHARE:.0%} of the draw above idle, the throttle left "
+        f"{throttle.first_share:.0%}, in {throttle.settle_s:.2f} s.\n"
+        f"# At its deepest, under the lowest cap, the server drew {throttle.deepest_w:.0f} W.\n"
     )

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.setup import SiteArgument, load_site
+from wattlease.cli.setup import SiteArgument, load_site, review_site
 from wattlease.cli.swing_text import fall
 from wattlease.cli.terminal import Format, console, facts, print_json, table, warn
 
@@ -24,6 +24,7 @@ def command(
     from wattlease.model.site_rules import warnings
 
     site = load_site(site_file)
+    review_site(site_file, site)
     for warning in warnings(site):
         warn(f"warning: {warning}")
     if output is Format.JSON:

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from wattlease.cli.setup import SiteArgument, explaining_errors, load_cluster
+from wattlease.cli.setup import SiteArgument, explaining_errors, load_cluster, review_site
 from wattlease.cli.terminal import plain
 
 OutOption = Annotated[Path, typer.Option("--out", help="A new or empty folder.")]
@@ -19,6 +19,7 @@ def command(site_file: SiteArgument, out: OutOption = Path("secrets")) -> None:
     from wattlease.security import credentials
 
     site = load_cluster(site_file)
+    review_site(site_file, site)
     with explaining_errors():
         made = credentials.create(site, out)
         cluster_id = made.cluster_key().cluster_id

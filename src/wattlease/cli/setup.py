@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.terminal import Exit, fail
+from wattlease.cli.terminal import Exit, fail, warn
 
 if TYPE_CHECKING:
     from wattlease.model.site import Site
@@ -38,6 +38,15 @@ def load_cluster(path: Path) -> "Site":
 
     with explaining_errors():
         return fleet_file.load(path) or load_site(path)
+
+
+def review_site(path: Path, site: "Site") -> None:
+    """For the commands that put a site file into force, or say whether they would."""
+    from wattlease.config.sitefile.review import review
+
+    with explaining_errors():
+        for warning in review(path, site):
+            warn(f"warning: {warning}")
 
 
 def load_site(path: Path) -> "Site":

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from wattlease.cli.connection import ConfigOption, connect
-from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
+from wattlease.cli.setup import SiteArgument, explaining_errors, load_site, review_site
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, warn
 
 if TYPE_CHECKING:
@@ -41,7 +41,7 @@ def apply(
     from wattlease.config import sitefile
     from wattlease.config.sitefile import pairs
 
-    load_site(site_file)
+    review_site(site_file, load_site(site_file))
     with connect(config, undecided=_AGAIN, timeout_s=CHANGE_S) as client:
         with explaining_errors():
             written = sitefile.load_as_written(site_file)

@@ -1,6 +1,8 @@
-"""Measures a server's range and speed of response, by stepping its cap and freezing a load."""
+"""Measures a server's range and speed of response, by its cap, its throttle and a freeze."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from statistics import fmean, pstdev
 from typing import Protocol
 
@@ -11,6 +13,10 @@ from wattlease.model.ports import DeviceError
 
 READS_PER_SAMPLE = 5
 STEPS_PER_ROUND = 4
+THROTTLE_STEPS_PER_ROUND = 4
+TRIED_SHARE = 0.25
+"""What a job's `least_run` leaves it by default."""
+DEEPEST_SHARE = 0.1
 TAIL_SHARE = 0.3
 """The level after a step is the mean of this last share of its readings."""
 BAND_SHARE = 0.05
@@ -30,6 +36,19 @@ class CalibrationLoad(Protocol):
     def thaw(self) -> None: ...
 
 
+SetShare = Callable[[float], None]
+"""A throttle's `set_share`, which returns once the share is set."""
+
+
+class ThrottleFigures(Struct, frozen=True):
+    first_share: float
+    """What it left of the draw above idle, when asked for `TRIED_SHARE` at full power."""
+    settle_s: float | None
+    """Of that step. None if it had no effect."""
+    deepest_w: float
+    """At its least share, under the lowest cap."""
+
+
 class Calibration(Struct, frozen=True):
     idle_w: float
     min_cap_w: float
@@ -39,6 +58,7 @@ class Calibration(Struct, frozen=True):
     pause_settle_s: float
     meter_lag_s: float
     meter_noise: float
+    throttle: ThrottleFigures | None = None
 
 
 class CalibrationStep(Struct, frozen=True):
@@ -47,6 +67,13 @@ class CalibrationStep(Struct, frozen=True):
     noise_w: float
     began_s: float
     settled_s: float
+
+    @property
+    def fell(self) -> bool:
+        return self.before_w - self.after_w >= LEAST_STEP_SHARE * self.before_w
+
+    def told(self, cause: str) -> str:
+        return f"{cause} took the server from {self.before_w:.0f} to {self.after_w:.0f} W"
 
 
 def calibrate(
@@ -57,13 +84,16 @@ def calibrate(
     *,
     watch_s: float,
     rounds: int,
+    set_share: SetShare | None = None,
 ) -> Calibration:
     """Each time is the worst of the rounds. `fallback_range_w` serves if the BMC states none."""
     control.draw_w()
     lowest_w, highest_w = control.range_w() or fallback_range_w
     bench = _Bench(control, clock, watch_s)
-    caps, pauses = [], []
-    with restoring(control):
+    caps, pauses, throttles = [], [], []
+    with restoring(control), ExitStack() as undoing:
+        if set_share:
+            undoing.callback(set_share, 1.0)
         bench.step(lambda: control.set_cap(highest_w))
         # Parts that are only metered draw more under the load, which moves the range.
         lowest_w, highest_w = control.range_w() or fallback_range_w
@@ -72,11 +102,14 @@ def calibrate(
             bench.step(lambda: control.set_cap(highest_w))
             pauses.append(bench.fall("freezing the load", load.freeze))
             bench.step(load.thaw)
+            if set_share:
+                throttles.append(_throttle_round(bench, control, set_share, lowest_w, highest_w))
     # Processes freeze within milliseconds, so the time until the meter first moves is its lag.
     lag_s = min(step.began_s for step in pauses)
     busy_w = max(step.before_w for step in caps)
+    idle_w = max(step.after_w for step in pauses)
     return Calibration(
-        idle_w=max(step.after_w for step in pauses),
+        idle_w=idle_w,
         min_cap_w=max(lowest_w, *(step.after_w for step in caps)),
         busy_w=busy_w,
         peak_w=max(highest_w, busy_w),
@@ -85,6 +118,40 @@ def calibrate(
         # The agent's readings are up to one sample old.
         meter_lag_s=lag_s + control.sample_s,
         meter_noise=max(step.noise_w / step.after_w for step in caps),
+        throttle=_figures(throttles, idle_w, lag_s, bench.period_s) if throttles else None,
+    )
+
+
+def _throttle_round(
+    bench: "_Bench", control: Control, set_share: SetShare, lowest_w: float, highest_w: float
+) -> tuple[CalibrationStep, CalibrationStep]:
+    """The first step of an event, and the deepest that the server goes."""
+
+    def move(cap_w: float, share: float) -> None:
+        set_share(share)
+        control.set_cap(cap_w)
+
+    first = bench.step(partial(set_share, TRIED_SHARE))
+    if first.fell:
+        bench.require_settled("the throttle", first)
+    bench.step(partial(move, lowest_w, 1.0))
+    deepest = bench.step(partial(set_share, DEEPEST_SHARE))
+    bench.step(partial(move, highest_w, 1.0))
+    return first, deepest
+
+
+def _figures(
+    rounds: list[tuple[CalibrationStep, CalibrationStep]],
+    idle_w: float,
+    lag_s: float,
+    least_s: float,
+) -> ThrottleFigures:
+    firsts = [first for first, _ in rounds]
+    settle_s = max(least_s, *(step.settled_s - lag_s for step in firsts))
+    return ThrottleFigures(
+        first_share=max((step.after_w - idle_w) / (step.before_w - idle_w) for step in firsts),
+        settle_s=settle_s if all(step.fell for step in firsts) else None,
+        deepest_w=max(deepest.after_w for _, deepest in rounds),
     )
 
 
@@ -112,12 +179,16 @@ class _Bench:
 
     def fall(self, cause: str, act: Callable[[], None]) -> CalibrationStep:
         step = self.step(act)
-        change = f"{cause} took the server from {step.before_w:.0f} to {step.after_w:.0f} W"
-        if step.before_w - step.after_w < LEAST_STEP_SHARE * step.before_w:
-            raise DeviceError(f"{change}: the load is too light, or this has no effect")
-        if step.settled_s > self._watch_s / 2:
-            raise DeviceError(f"{change} but did not settle: use a steadier load or watch longer")
+        if not step.fell:
+            raise DeviceError(f"{step.told(cause)}: the load is too light, or this has no effect")
+        self.require_settled(cause, step)
         return step
+
+    def require_settled(self, cause: str, step: CalibrationStep) -> None:
+        if step.settled_s > self._watch_s / 2:
+            raise DeviceError(
+                f"{step.told(cause)} but did not settle: use a steadier load or watch longer"
+            )
 
     def _require_untouched(self, limits: Limits) -> None:
         if self._control.limits() != limits:

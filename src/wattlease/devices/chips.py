@@ -8,6 +8,7 @@ from typing import NoReturn, Protocol
 
 from wattlease.devices.calls import DriverCalls
 from wattlease.devices.control import PROBE_SHARE, Limited, Limits, restoring
+from wattlease.devices.side_by_side import side_by_side
 from wattlease.devices.split import ChipDemand, split
 from wattlease.model.ports import DeviceError
 
@@ -175,13 +176,13 @@ class ChipControl:
         limits_w = split(cap_w - self._uncapped_w(), [claim for _, claim in claims])
         wanted = [(chip, limit_w) for (chip, _), limit_w in zip(claims, limits_w, strict=True)]
         # Lowering first keeps the sum under the cap while watts move from one chip to another.
-        failures = failures or _try_each(partial(_lower, *each) for each in wanted)
+        failures = failures or side_by_side(partial(_lower, *each) for each in wanted)
         if failures:
             # A chip that takes no limit may draw anything, which leaves the others nothing.
-            _try_each(partial(_lower, chip, claim.lowest_w) for chip, claim in claims)
+            side_by_side(partial(_lower, chip, claim.lowest_w) for chip, claim in claims)
             raise failures[0]
-        for each in wanted:
-            _raise(*each)
+        if failures := side_by_side(partial(_raise, *each) for each in wanted):
+            raise failures[0]
         floor_w = self._rest_w + sum(limits_w)
         if floor_w > FLOOR_SLACK * cap_w:
             raise DeviceError(

@@ -16,9 +16,10 @@ from typing import Protocol
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from wattlease.devices.calls import HUNG_S, DriverCalls
-from wattlease.devices.control import TimeSource
+from wattlease.devices.control import PROBE_SHARE, TimeSource
 from wattlease.devices.side_by_side import side_by_side
 from wattlease.model.ports import DeviceError
 
@@ -76,6 +77,8 @@ class LockNote(Struct, frozen=True):
     free_mhz: int
     """The clock of which `share` is a share."""
     found: dict[str, ClockSetting]
+    took: bool = True
+    """False if every GPU has refused every lock, so that a refused release is no failure."""
 
 
 class ClockLocks:
@@ -109,6 +112,16 @@ class ClockLocks:
             self._see_free_clock(gpus)
         _raise_first(self._on_each(gpus, _check) + self._miscount(gpus))
 
+    def probe(self) -> None:
+        """Lock a little for a moment, since only that shows that it is allowed."""
+        self.look()
+        if self.noted() is None:
+            try:
+                self.set_share(PROBE_SHARE)
+            finally:
+                if (note := self.noted()) and note.share == PROBE_SHARE:  # Else it is an agent's.
+                    self._unlock(note)
+
     def _lock(self, share: float, note: LockNote | None) -> None:
         gpus = self._gpus()
         found = dict(note.found) if note else {}
@@ -116,7 +129,9 @@ class ClockLocks:
             [gpu for gpu in gpus if gpu.name not in found],
             lambda gpu: found.update({gpu.name: gpu.clock_setting()}),
         )
-        found = dict(found)  # A late answer must not join what has been noted.
+        # If another process has locked meanwhile, what was read here may be its lock.
+        note = self.noted() or note
+        found = found | (note.found if note else {})
         if not found:
             _raise_first(failures or self._miscount(gpus))
         top_mhz = min(setting.highest_mhz for setting in found.values())
@@ -129,16 +144,22 @@ class ClockLocks:
             locked_mhz.append(mhz := steps[max(0, bisect_right(steps, share * free_mhz) - 1)])
             gpu.lock(mhz)
 
-        failures += self._on_each([gpu for gpu in gpus if gpu.name in found], lock)
+        known = [gpu for gpu in gpus if gpu.name in found]
+        refusals = self._on_each(known, lock)
+        if len(refusals) == len(known) and not (note and note.took) and not self._calls.under_way:
+            self._note(LockNote(share, free_mhz, found, took=False))
+        failures += refusals
         if min(locked_mhz, default=0) > self._locked_mhz:
             self._changed_at = self._clock.monotonic()
         self._locked_mhz = min(locked_mhz, default=0)
         _raise_first(failures + self._miscount(gpus))
 
     def _unlock(self, note: LockNote) -> None:
-        self._note(LockNote(1.0, note.free_mhz, note.found))
+        self._note(replace(note, share=1.0))
         gpus = [gpu for gpu in self._gpus() if gpu.name in note.found]
-        _raise_first(self._on_each(gpus, lambda gpu: gpu.unlock(note.found[gpu.name])))
+        failures = self._on_each(gpus, lambda gpu: gpu.unlock(note.found[gpu.name]))
+        if note.took:
+            _raise_first(failures)
         self._changed_at, self._locked_mhz = self._clock.monotonic(), 0
         self._seen.append((self._changed_at, note.free_mhz))
         self._unwritten = None

@@ -9,7 +9,8 @@ from typing import Any
 from wattlease.devices.control import Control
 from wattlease.devices.settings import TypeSettings
 
-CPUS, GPUS, BMC = "rapl", "gpus", "redfish"
+CPUS, BMC = "rapl", "redfish"
+GPUS = {"nvidia": "gpus", "amd": "amdgpus"}
 SAME_W = 0.5
 
 _log = logging.getLogger(__name__)
@@ -17,7 +18,9 @@ _log = logging.getLogger(__name__)
 
 def capped_by(own: TypeSettings) -> dict[str, int]:
     """How many of each family of devices a cap on this type reaches."""
-    counts = {CPUS: int(own.rapl == "cap"), GPUS: own.gpus, BMC: int(own.redfish)}
+    if own.redfish:
+        return {BMC: 1}
+    counts = {CPUS: int(own.rapl == "cap"), GPUS[own.gpu_vendor]: own.gpus}
     return {family: count for family, count in counts.items() if count}
 
 

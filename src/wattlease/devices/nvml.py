@@ -10,8 +10,8 @@ from wattlease.model.ports import DeviceError
 
 MILLI = 1000
 STEP_W = 1.0
-FLOOR_FIELDS = (251, 255)
-"""Whether power smoothing is on, and its floor in whole watts. Older bindings lack their names."""
+SMOOTHING_ENABLED, SMOOTHING_FLOOR_W = 251, 255
+"""The ids of two fields, whose names older bindings lack."""
 FIELD_MEMBERS = ("dVal", "uiVal", "ulVal", "ullVal", "sllVal", "siVal", "usVal")
 """Where a field's value lies, by its `valueType`."""
 FREE, LOCKED = "free", "locked"
@@ -64,15 +64,16 @@ class Gpu:
         return max(lowest_mw / MILLI, min(self.power_floor_w(), default_w)), default_w
 
     def power_floor_w(self) -> float:
+        """From Blackwell on, power smoothing burns what a job leaves under its floor."""
+        return self._field(SMOOTHING_FLOOR_W) if self._field(SMOOTHING_ENABLED) else 0.0
+
+    def _field(self, number: int) -> float:
+        """0 where this GPU or driver lacks it."""
         with _explained(self._nvml, self.name):
-            fields = self._nvml.nvmlDeviceGetFieldValues(self._handle, list(FLOOR_FIELDS))
-        enabled, floor_w = (
-            getattr(field.value, FIELD_MEMBERS[field.valueType])
-            if field.nvmlReturn == self._nvml.NVML_SUCCESS
-            else 0
-            for field in fields
-        )
-        return float(floor_w) if enabled else 0.0
+            (field,) = self._nvml.nvmlDeviceGetFieldValues(self._handle, [number])
+        if field.nvmlReturn != self._nvml.NVML_SUCCESS:
+            return 0.0
+        return float(getattr(field.value, FIELD_MEMBERS[field.valueType]))
 
     def limit_w(self) -> float:
         with _explained(self._nvml, self.name):

@@ -4,22 +4,21 @@ import base64
 import http.client
 import json
 import ssl
-import time
+from contextlib import suppress
 from functools import cache
 from http import HTTPStatus
-from math import inf
+from pathlib import Path
 from typing import Any, Literal, get_args
 from urllib.parse import urljoin, urlsplit
 
+from wattlease.devices.bmc_password import BmcPassword
 from wattlease.devices.settings import RedfishSettings
 from wattlease.model.ports import DeviceError
 from wattlease.system.trust import trust_as_given
 
 MAX_BODY_BYTES = 1 << 20
-REFUSAL_WAITS_S = (0.5, 4.0, 60.0)
-"""How long to stay away after each refusal of a password in a row. A busy BMC refuses a good one
-now and then, and polling with a bad one would lock the account."""
 MAX_PAGES = 100
+RESET = ("Actions", "#ComputerSystem.Reset")
 _LARGEST = 1e15
 """JSON can hold NaN, and integers that no float can."""
 _REDIRECTS = (301, 302, 303, 307, 308)
@@ -33,9 +32,9 @@ Precondition = Literal["any", "none", "tag", "strong tag"]
 class BmcRefusedError(DeviceError):
     """The BMC answered, but this resource did not serve. Another one may."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, body: bytes = b"") -> None:
         super().__init__(message)
-        self.status = status
+        self.status, self.body = status, body
 
     @property
     def may_pass(self) -> bool:
@@ -99,22 +98,27 @@ def same_path(one: str, other: str) -> bool:
 class Bmc:
     """For one thread at a time. Keeps its connection, since a BMC's TLS handshake is slow."""
 
-    def __init__(self, settings: RedfishSettings, server: str) -> None:
+    def __init__(
+        self, settings: RedfishSettings, server: str, refusals: Path | None = None
+    ) -> None:
+        """`refusals` is the note of a `BmcPassword`."""
         self._settings = settings
-        self._server = server
         self.url = settings.url_of(server)
         self._connection: http.client.HTTPConnection | None = None
         self._system_path = settings.system_of(server)
-        self._refusals = 0
-        self._away_until = -inf
+        self._password = BmcPassword(self.url, settings.password_file_of(server), refusals)
+        self._has_read_policy = settings.username is None
         self._precondition: Precondition = "tag"
         self.limit_exceptions: dict[str, Any] = {}
         """By path, as last read: what it does about a limit that it cannot hold."""
 
     def system(self) -> Resource:
         if self._system_path is None:
-            self._system_path = self._only_system()
-        return self.get(self._system_path)
+            self._system_path = self._only_host()
+        system = self.get(self._system_path)
+        if not self._has_read_policy:
+            self._read_policy()
+        return system
 
     def get(self, path: str) -> Resource:
         response, body = self._request("GET", path)
@@ -179,14 +183,31 @@ class Bmc:
         answer = self._request("PATCH", resource.path, change, {"If-Match": match} if match else {})
         self._require_success("PATCH", resource.path, *answer)
 
-    def _only_system(self) -> str:
-        """Guessing among several would take a neighbour's `Off` as proof that this one is dead."""
-        systems = self.systems()
-        if len(systems) != 1:
+    def _only_host(self) -> str:
+        """Guessing among several would take a neighbour's `Off` as proof that this one is dead.
+
+        A board of GPUs is listed as a system too, but it cannot be reset.
+        """
+        hosts = self.systems()
+        if len(hosts) > 1:
+            with suppress(BmcRefusedError):  # One that cannot be read may be the host.
+                hosts = [path for path in hosts if self.get(path).at(*RESET) is not None]
+        if len(hosts) != 1:
             raise DeviceError(
-                f"{self.url} does not have exactly one system: set devices.redfish.system"
+                f"{self.url} does not have exactly one system that can be reset: "
+                "set devices.redfish.system, or name this server's in devices.redfish.systems"
             )
-        return systems[0]
+        return hosts[0]
+
+    def _read_policy(self) -> None:
+        """Not every account may read it, and the password's waits are safe without."""
+        self._has_read_policy = True
+        with suppress(DeviceError):
+            policy = self.get("/redfish/v1/AccountService")
+            self._password.follow_policy(
+                policy.number("AccountLockoutThreshold"),
+                policy.number("AccountLockoutCounterResetAfter"),
+            )
 
     def _request(
         self,
@@ -195,16 +216,14 @@ class Bmc:
         body: dict[str, Any] | None = None,
         headers: dict[str, str] | None = None,
     ) -> tuple[http.client.HTTPResponse, bytes]:
-        if time.monotonic() < self._away_until:
-            raise DeviceError(f"{self.url} refused the user name or password")
         reused = self._connection is not None
         try:
-            headers = {"Accept": "application/json", **self._credentials(), **(headers or {})}
+            whole = {"Accept": "application/json", **self._credentials(), **(headers or {})}
             if body is not None:
-                headers["Content-Type"] = "application/json"
+                whole["Content-Type"] = "application/json"
             connection = self._connection = self._connection or self._connect()
             sent = None if body is None else json.dumps(body).encode()
-            connection.request(method, self._own_path(path), sent, headers)
+            connection.request(method, self._own_path(path), sent, whole)
             response = connection.getresponse()
             received = response.read(MAX_BODY_BYTES + 1)
         except (OSError, ValueError, http.client.HTTPException) as error:
@@ -222,6 +241,12 @@ class Bmc:
             raise BmcRefusedError(
                 f"{self.url}{path} answered with more than {MAX_BODY_BYTES} bytes"
             )
+        if response.status == HTTPStatus.UNAUTHORIZED:
+            if self._password.refused():
+                return self._request(method, path, body, headers)
+            raise self._password.refusal()
+        if response.status // 100 == 2:
+            self._password.accepted()
         return response, received
 
     def _own_path(self, link: str) -> str:
@@ -231,12 +256,9 @@ class Bmc:
         return f"{target.path}?{target.query}" if target.query else target.path
 
     def _credentials(self) -> dict[str, str]:
-        path = self._settings.password_file_of(self._server)
-        if path is None:
+        password = self._password.to_send()
+        if self._settings.username is None:
             return {}
-        # Read each time, so that a password can be changed without a restart.
-        with open(path, encoding="utf-8") as file:
-            password = file.read().rstrip("\r\n")
         pair = f"{self._settings.username}:{password}"
         return {"Authorization": f"Basic {base64.b64encode(pair.encode()).decode()}"}
 
@@ -250,14 +272,9 @@ class Bmc:
     def _require_success(
         self, method: str, path: str, response: http.client.HTTPResponse, body: bytes
     ) -> None:
-        if response.status == 401:
-            wait_s = REFUSAL_WAITS_S[min(self._refusals, len(REFUSAL_WAITS_S) - 1)]
-            self._refusals, self._away_until = self._refusals + 1, time.monotonic() + wait_s
-            raise DeviceError(f"{self.url} refused the user name or password")
         if response.status // 100 != 2:
             cause = f"{method} {self.url}{path}: {response.status} {_message(body)}"
-            raise BmcRefusedError(cause, response.status)
-        self._refusals = 0
+            raise BmcRefusedError(cause, response.status, body)
 
 
 @cache
