@@ -193,6 +193,9 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [cap-split](cap-split.md): dividing a server's cap among its chips.
 - [device-threads](device-threads.md): waiting on hardware without holding up a lease.
+- [gpu-throttle](gpu-throttle.md): from a share of the draw to a locked clock, and what no GPU has shown yet.
+- [bmc-accounts](bmc-accounts.md): stale passwords, accounts that may only read, and BMCs with two systems.
+- [unsafe-defaults](unsafe-defaults.md): GPUs that a type does not state, a first guard's cap, and safe caps near idle.
 - [redfish-differences](redfish-differences.md): BMCs that differ, and why `doctor` writes.
 - [openadr](openadr.md): an adapter with no state. Replacing a modified event is mostly **superseded** by [openadr-modifications](openadr-modifications.md).
 - [openadr-modifications](openadr-modifications.md): a grid's modification amends our events.
