@@ -7,7 +7,7 @@ Locked clocks act on queued work, and do not pulse.
 
 ## What could not be measured
 
-We asked for an H200 twice, and none could be started. So these were not run:
+We asked for an H200 three times in half an hour, and none could be started. So these were not run:
 
 - The trial of throttles that change no setting: a sleeping kernel ahead of the job's own, sleeping kernels in other contexts, and stops at periods of 50 to 500 ms. A server whose clocks cannot be locked therefore has only its caps.
 - Read-only checks of what the fake assumes: the list of clocks, the errors of reads, that the library counts its starts, that a GPU with no work gives the idle reason, and how soon a clock's reading follows.

@@ -203,3 +203,25 @@ def test_a_power_floor_is_counted_as_the_lowest_cap_and_leaves_no_throttle(rig):
     with pytest.raises(DeviceError, match="lowest limits"):
         control.set_cap(2500)
     assert eventually(lambda: not clocks.is_ready())
+
+
+def test_a_gpu_that_hangs_holds_up_no_later_share_of_the_others(rig):
+    first, answering = threading.Lock(), threading.Event()
+    rig.nvml.after_set = lambda: first.acquire(blocking=False) and answering.wait()
+    clocks = rig.process()
+    try:
+        for share in 0.5, 0.1:
+            with pytest.raises(DeviceError, match="does not answer"):
+                hold(clocks, share)
+        assert rig.locks.count((345, 345)) == 3
+    finally:
+        answering.set()
+    assert eventually(clocks.is_ready) and rig.locks == [(345, 345)] * 4
+
+
+def test_a_server_that_its_bmc_caps_can_have_its_gpus_throttled(rig):
+    types = {"gpu": {"redfish": True, "gpus": 4}}
+    sections = {"devices": {"types": types, "redfish": {"urls": {"n0": "http://127.0.0.1:1"}}}}
+    rig.opened.append(clocks := open_gpu_clocks(sections, "gpu", rig.note, rig.server.machine))
+    hold(clocks, 0.1)
+    assert rig.locks == [(345, 345)] * 4
