@@ -63,3 +63,8 @@ A real driver may hold one lock across its GPUs, and then nothing is gained.
 | The MI300's driver refuses a highest clock that equals the lowest | The lowest lock is 5 MHz above it |
 
 The note is written before any lock, and read again after the owner's settings. Otherwise a guard could take the agent's lock for the owner's, and restore it for good.
+
+## Calibrating the CPUs' throttle
+
+A CPU quota acts only on a rank, so `calibrate` runs its load a second time as a job. We tried that once, with a real spinner under a real quota, and a fake BMC whose reading followed the spinner's CPU time over 0.6 s.
+Asked for 25%, it reported 28% in 0.81 s, most of which is that window.

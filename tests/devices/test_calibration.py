@@ -5,7 +5,7 @@ import pytest
 from tests.devices.fakes import FakeClock, FakeServer
 from tests.devices.sites import CHIPS
 from wattlease.devices import settings
-from wattlease.devices.calibration import calibrate
+from wattlease.devices.calibration import calibrate, calibrate_throttle
 from wattlease.devices.factory import open_control
 from wattlease.devices.load import ProcessLoad
 from wattlease.model.ports import DeviceError
@@ -65,8 +65,12 @@ class SlowServer:
     def thaw(self):
         self._want.move(self._busy_w)
 
-    def calibrate(self, watch_s=10, **more):
-        return calibrate(self, self, self.clock, (0, 0), watch_s=watch_s, rounds=3, **more)
+    def calibrate(self, watch_s=10):
+        return calibrate(self, self, self.clock, (0, 0), watch_s=watch_s, rounds=3)
+
+    def throttle(self, set_share):
+        found = self.calibrate()
+        return calibrate_throttle(self, set_share, self.clock, found, watch_s=10, rounds=2)
 
 
 def test_known_levels_and_times_are_found_and_the_cap_is_restored():
@@ -125,15 +129,15 @@ def test_a_load_that_cannot_start_is_an_error(tmp_path):
 
 def test_a_throttles_depth_and_time_are_measured_and_it_is_let_go():
     server = SlowServer()
-    found = server.calibrate(set_share=lambda share: server.share.move(max(share, 0.3)))
-    assert found.throttle.first_share == pytest.approx(0.3, abs=0.01)
-    assert found.throttle.settle_s == pytest.approx(0.3, abs=0.1)
-    assert found.throttle.deepest_w == pytest.approx(900 + 0.3 * 1100, 0.01)
-    assert (found.min_cap_w, server.share.to_w) == (pytest.approx(2000, 0.01), 1)
+    found = server.throttle(lambda share: server.share.move(max(share, 0.3)))
+    assert found.first_share == pytest.approx(0.3, abs=0.01)
+    assert found.settle_s == pytest.approx(0.3, abs=0.1)
+    assert found.deepest_w == pytest.approx(900 + 0.3 * 1100, 0.01)
+    assert (server.cap_w, server.share.to_w) == (3000, 1)
 
 
 def test_a_throttle_with_no_effect_gets_no_time():
-    assert SlowServer().calibrate(set_share=lambda _: None).throttle.settle_s is None
+    assert SlowServer().throttle(lambda _: None).settle_s is None
 
 
 def test_an_interrupt_lets_the_throttle_go():
@@ -143,5 +147,5 @@ def test_an_interrupt_lets_the_throttle_go():
             raise KeyboardInterrupt
 
     with pytest.raises(KeyboardInterrupt):
-        (server := SlowServer()).calibrate(set_share=interrupted)
+        (server := SlowServer()).throttle(interrupted)
     assert (server.share.to_w, server.cap_w) == (1, 3000)

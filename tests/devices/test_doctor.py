@@ -4,8 +4,9 @@ from msgspec.structs import replace
 from tests.devices.fakes import SYSTEM, FakeServer
 from tests.devices.sites import CHIPS, CPU, GPU, bmc_devices
 from wattlease.devices import settings
-from wattlease.devices.doctor import examine, examine_clocks, survey
+from wattlease.devices.doctor import examine, examine_clocks, examine_quotas, survey
 from wattlease.devices.factory import open_clock_locks
+from wattlease.runner.cpu_cgroups import CpuHierarchy
 
 
 def states(findings):
@@ -136,3 +137,18 @@ def test_clocks_that_cannot_be_locked_or_a_power_floor_are_warned_of(tmp_path):
 def test_a_switch_that_may_only_be_read_is_warned_of(bmc, tmp_path):
     bmc.reset_answer = 403, {}
     assert states(examined(bmc_devices(bmc, tmp_path), CPU))["power-on"] == "warning"
+
+
+@pytest.mark.parametrize(
+    ("mount", "file", "text", "state"),
+    [
+        ("cgroup2 rw", "cgroup.controllers", "cpuset cpu io memory", "ok"),
+        ("cgroup2 rw", "cgroup.controllers", "cpuset memory", "warning"),
+        ("cgroup rw,cpu,cpuacct", "cpu.cfs_quota_us", "-1", "ok"),
+        ("cgroup rw,cpu,cpuacct", "cpu.shares", "1024", "warning"),
+        ("tmpfs rw", "other", "", "warning"),
+    ],
+)
+def test_a_kernel_that_gives_no_cpu_quota_is_warned_of(tmp_path, mount, file, text, state):
+    (tmp_path / file).write_text(text)
+    assert examine_quotas(CpuHierarchy(f"none {tmp_path} {mount} 0 0")).state == state

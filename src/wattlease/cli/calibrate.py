@@ -2,7 +2,8 @@
 
 import math
 import shlex
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -22,7 +23,7 @@ from wattlease.config import quantities
 
 if TYPE_CHECKING:
     from wattlease.devices.calibration import Calibration, SetShare
-    from wattlease.devices.settings import TypeSettings
+    from wattlease.model.site import Site
 
 
 def command(
@@ -38,6 +39,8 @@ def command(
 
     Run it as root on a drained server, with its agent and guard stopped. It restores the limits.
     """
+    from msgspec.structs import replace
+
     from wattlease.devices import calibration, factory, settings
     from wattlease.devices.load import ProcessLoad
     from wattlease.model.ports import DeviceError
@@ -46,45 +49,50 @@ def command(
     program = _words(load)
     site = load_site(site_file)
     name, kind = own_server(site, server)
-    devices = settings.read(site.sections)
-    control = factory.open_control(devices, kind, name)
+    control = factory.open_control(settings.read(site.sections), kind, name)
+    clock = factory.HERE.clock
     declared_w = site.type_named[kind].min_cap_w, site.type_named[kind].peak_w
     unwind_on_signals()
     try:
         warn(f"The limits are {dict(control.limits())}, and will be restored.")
-        set_share = _gpu_throttle(devices.types.get(kind), places.clock_note(watchdog))
-        steps = calibration.STEPS_PER_ROUND + calibration.THROTTLE_STEPS_PER_ROUND * bool(set_share)
-        warn(f"This takes {(1 + steps * rounds) * watch_s:.0f} s.")
+        warn(f"This takes {(1 + 2 * calibration.STEPS_PER_ROUND * rounds) * watch_s:.0f} s.")
         with closing(ProcessLoad(program)) as busy:
             found = calibration.calibrate(
-                control,
-                busy,
-                factory.HERE.clock,
-                declared_w,
-                watch_s=watch_s,
-                rounds=rounds,
-                set_share=set_share,
+                control, busy, clock, declared_w, watch_s=watch_s, rounds=rounds
             )
     except DeviceError as error:
         fail(str(error), Exit.FAILED)
+    try:
+        with _throttled_load(program, site, name, watchdog) as set_share:
+            throttle = calibration.calibrate_throttle(
+                control, set_share, clock, found, watch_s=watch_s, rounds=rounds
+            )
+        found = replace(found, throttle=throttle)
+    except DeviceError as error:
+        warn(f"The throttle was not measured: {error}")
     if output is Format.JSON:
         print_json(found, indent=2)
     else:
         print(_site_file_lines(kind, found), end="")
 
 
-def _gpu_throttle(own: "TypeSettings | None", note: Path) -> "SetShare | None":
-    from wattlease.devices.factory import open_clock_locks
-    from wattlease.model.ports import DeviceError
+@contextmanager
+def _throttled_load(
+    program: list[str], site: "Site", server: str, watchdog: Path
+) -> Iterator["SetShare"]:
+    """The load, under the throttle that this server's jobs get."""
+    from wattlease.devices import factory, settings
+    from wattlease.devices.load import ProcessLoad
+    from wattlease.devices.rank_load import throttled_rank
+    from wattlease.runner.settings import job_settings
 
-    if (locks := open_clock_locks(own, note)) is None:
-        return None
-    try:
-        locks.probe()
-    except DeviceError as error:
-        warn(f"The GPUs have no throttle to measure: {error}")
-        return None
-    return locks.set_share
+    own = settings.read(site.sections).types.get(site.servers[site.index_of[server]].type)
+    if locks := factory.open_clock_locks(own, places.clock_note(watchdog)):
+        with closing(ProcessLoad(program)):
+            yield locks.set_share
+    else:
+        with throttled_rank(program, job_settings(site.sections), server) as set_share:
+            yield set_share
 
 
 def _words(load: str) -> list[str]:

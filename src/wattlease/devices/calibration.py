@@ -13,7 +13,7 @@ from wattlease.model.ports import DeviceError
 
 READS_PER_SAMPLE = 5
 STEPS_PER_ROUND = 4
-THROTTLE_STEPS_PER_ROUND = 4
+"""Of the caps, and as many again of the throttle."""
 TRIED_SHARE = 0.25
 """What a job's `least_run` leaves it by default."""
 DEEPEST_SHARE = 0.1
@@ -37,7 +37,7 @@ class CalibrationLoad(Protocol):
 
 
 SetShare = Callable[[float], None]
-"""A throttle's `set_share`, which returns once the share is set."""
+"""A throttle's `set_share`."""
 
 
 class ThrottleFigures(Struct, frozen=True):
@@ -84,16 +84,13 @@ def calibrate(
     *,
     watch_s: float,
     rounds: int,
-    set_share: SetShare | None = None,
 ) -> Calibration:
     """Each time is the worst of the rounds. `fallback_range_w` serves if the BMC states none."""
     control.draw_w()
     lowest_w, highest_w = control.range_w() or fallback_range_w
     bench = _Bench(control, clock, watch_s)
-    caps, pauses, throttles = [], [], []
-    with restoring(control), ExitStack() as undoing:
-        if set_share:
-            undoing.callback(set_share, 1.0)
+    caps, pauses = [], []
+    with restoring(control):
         bench.step(lambda: control.set_cap(highest_w))
         # Parts that are only metered draw more under the load, which moves the range.
         lowest_w, highest_w = control.range_w() or fallback_range_w
@@ -102,14 +99,11 @@ def calibrate(
             bench.step(lambda: control.set_cap(highest_w))
             pauses.append(bench.fall("freezing the load", load.freeze))
             bench.step(load.thaw)
-            if set_share:
-                throttles.append(_throttle_round(bench, control, set_share, lowest_w, highest_w))
     # Processes freeze within milliseconds, so the time until the meter first moves is its lag.
     lag_s = min(step.began_s for step in pauses)
     busy_w = max(step.before_w for step in caps)
-    idle_w = max(step.after_w for step in pauses)
     return Calibration(
-        idle_w=idle_w,
+        idle_w=max(step.after_w for step in pauses),
         min_cap_w=max(lowest_w, *(step.after_w for step in caps)),
         busy_w=busy_w,
         peak_w=max(highest_w, busy_w),
@@ -118,40 +112,42 @@ def calibrate(
         # The agent's readings are up to one sample old.
         meter_lag_s=lag_s + control.sample_s,
         meter_noise=max(step.noise_w / step.after_w for step in caps),
-        throttle=_figures(throttles, idle_w, lag_s, bench.period_s) if throttles else None,
     )
 
 
-def _throttle_round(
-    bench: "_Bench", control: Control, set_share: SetShare, lowest_w: float, highest_w: float
-) -> tuple[CalibrationStep, CalibrationStep]:
-    """The first step of an event, and the deepest that the server goes."""
+def calibrate_throttle(
+    control: Control,
+    set_share: SetShare,
+    clock: TimeSource,
+    found: Calibration,
+    *,
+    watch_s: float,
+    rounds: int,
+) -> ThrottleFigures:
+    """The first step of an event, and the deepest that the server goes. A load must be running."""
 
     def move(cap_w: float, share: float) -> None:
         set_share(share)
         control.set_cap(cap_w)
 
-    first = bench.step(partial(set_share, TRIED_SHARE))
-    if first.fell:
-        bench.require_settled("the throttle", first)
-    bench.step(partial(move, lowest_w, 1.0))
-    deepest = bench.step(partial(set_share, DEEPEST_SHARE))
-    bench.step(partial(move, highest_w, 1.0))
-    return first, deepest
-
-
-def _figures(
-    rounds: list[tuple[CalibrationStep, CalibrationStep]],
-    idle_w: float,
-    lag_s: float,
-    least_s: float,
-) -> ThrottleFigures:
-    firsts = [first for first, _ in rounds]
-    settle_s = max(least_s, *(step.settled_s - lag_s for step in firsts))
+    bench, firsts, deepest = _Bench(control, clock, watch_s), [], []
+    with restoring(control), ExitStack() as undoing:
+        undoing.callback(set_share, 1.0)
+        for _ in range(rounds):
+            free = bench.step(partial(move, found.peak_w, 1.0))
+            if free.after_w < (found.idle_w + found.busy_w) / 2:
+                raise DeviceError(f"the load drew {free.after_w:.0f} W, far less than before")
+            firsts.append(first := bench.step(partial(set_share, TRIED_SHARE)))
+            if first.fell:
+                bench.require_settled("the throttle", first)
+            bench.step(partial(move, found.min_cap_w, 1.0))
+            deepest.append(bench.step(partial(set_share, DEEPEST_SHARE)))
+    idle_w, lag_s = found.idle_w, found.meter_lag_s - control.sample_s
+    settle_s = max(bench.period_s, *(step.settled_s - lag_s for step in firsts))
     return ThrottleFigures(
         first_share=max((step.after_w - idle_w) / (step.before_w - idle_w) for step in firsts),
         settle_s=settle_s if all(step.fell for step in firsts) else None,
-        deepest_w=max(deepest.after_w for _, deepest in rounds),
+        deepest_w=max(step.after_w for step in deepest),
     )
 
 
