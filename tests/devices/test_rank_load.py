@@ -10,7 +10,7 @@ from tests.devices.fakes import eventually
 from wattlease.devices.rank_load import throttled_rank
 from wattlease.model.ports import DeviceError
 from wattlease.runner import procfs
-from wattlease.runner.cpu_cgroups import NO_QUOTA, CpuHierarchy
+from wattlease.runner.cpu_cgroups import CpuHierarchy
 from wattlease.runner.settings import JobSettings
 
 
@@ -30,7 +30,9 @@ def quota_of(pid):
 def test_it_is_throttled_and_let_go_and_then_ended():
     def is_held(pid):
         """By a quota, or by slices where this machine gives it none."""
-        return quota_of(pid) != free_quota or Path(f"/proc/{pid}/stat").read_text().split()[2] in "TD"
+        return (
+            quota_of(pid) != free_quota or Path(f"/proc/{pid}/stat").read_text().split()[2] in "TD"
+        )
 
     spinner = ["sh", "-c", "while :; do :; done", uuid.uuid4().hex]
     with throttled_rank(spinner, JobSettings(), "n0") as set_share:
