@@ -1,6 +1,8 @@
-"""Measures a server's range and speed of response, by stepping its cap and freezing a load."""
+"""Measures a server's range and speed of response, by its cap, its throttle and a freeze."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from statistics import fmean, pstdev
 from typing import Protocol
 
@@ -11,6 +13,10 @@ from wattlease.model.ports import DeviceError
 
 READS_PER_SAMPLE = 5
 STEPS_PER_ROUND = 4
+"""Of the caps, and as many again of the throttle."""
+TRIED_SHARE = 0.25
+"""What a job's `least_run` leaves it by default."""
+DEEPEST_SHARE = 0.1
 TAIL_SHARE = 0.3
 """The level after a step is the mean of this last share of its readings."""
 BAND_SHARE = 0.05
@@ -30,6 +36,19 @@ class CalibrationLoad(Protocol):
     def thaw(self) -> None: ...
 
 
+SetShare = Callable[[float], None]
+"""A throttle's `set_share`."""
+
+
+class ThrottleFigures(Struct, frozen=True):
+    first_share: float
+    """What it left of the draw above idle, when asked for `TRIED_SHARE` at full power."""
+    settle_s: float | None
+    """Of that step. None if it had no effect."""
+    deepest_w: float
+    """At its least share, under the lowest cap."""
+
+
 class Calibration(Struct, frozen=True):
     idle_w: float
     min_cap_w: float
@@ -39,6 +58,7 @@ class Calibration(Struct, frozen=True):
     pause_settle_s: float
     meter_lag_s: float
     meter_noise: float
+    throttle: ThrottleFigures | None = None
 
 
 class CalibrationStep(Struct, frozen=True):
@@ -47,6 +67,13 @@ class CalibrationStep(Struct, frozen=True):
     noise_w: float
     began_s: float
     settled_s: float
+
+    @property
+    def fell(self) -> bool:
+        return self.before_w - self.after_w >= LEAST_STEP_SHARE * self.before_w
+
+    def told(self, cause: str) -> str:
+        return f"{cause} took the server from {self.before_w:.0f} to {self.after_w:.0f} W"
 
 
 def calibrate(
@@ -88,6 +115,42 @@ def calibrate(
     )
 
 
+def calibrate_throttle(
+    control: Control,
+    set_share: SetShare,
+    clock: TimeSource,
+    found: Calibration,
+    *,
+    watch_s: float,
+    rounds: int,
+) -> ThrottleFigures:
+    """The first step of an event, and the deepest that the server goes. A load must be running."""
+
+    def move(cap_w: float, share: float) -> None:
+        set_share(share)
+        control.set_cap(cap_w)
+
+    bench, firsts, deepest = _Bench(control, clock, watch_s), [], []
+    with restoring(control), ExitStack() as undoing:
+        undoing.callback(set_share, 1.0)
+        for _ in range(rounds):
+            free = bench.step(partial(move, found.peak_w, 1.0))
+            if free.after_w < (found.idle_w + found.busy_w) / 2:
+                raise DeviceError(f"the load drew {free.after_w:.0f} W, far less than before")
+            firsts.append(first := bench.step(partial(set_share, TRIED_SHARE)))
+            if first.fell:
+                bench.require_settled("the throttle", first)
+            bench.step(partial(move, found.min_cap_w, 1.0))
+            deepest.append(bench.step(partial(set_share, DEEPEST_SHARE)))
+    idle_w, lag_s = found.idle_w, found.meter_lag_s - control.sample_s
+    settle_s = max(bench.period_s, *(step.settled_s - lag_s for step in firsts))
+    return ThrottleFigures(
+        first_share=max((step.after_w - idle_w) / (step.before_w - idle_w) for step in firsts),
+        settle_s=settle_s if all(step.fell for step in firsts) else None,
+        deepest_w=max(step.after_w for step in deepest),
+    )
+
+
 class _Bench:
     def __init__(self, control: Control, clock: TimeSource, watch_s: float) -> None:
         self._control = control
@@ -112,12 +175,16 @@ class _Bench:
 
     def fall(self, cause: str, act: Callable[[], None]) -> CalibrationStep:
         step = self.step(act)
-        change = f"{cause} took the server from {step.before_w:.0f} to {step.after_w:.0f} W"
-        if step.before_w - step.after_w < LEAST_STEP_SHARE * step.before_w:
-            raise DeviceError(f"{change}: the load is too light, or this has no effect")
-        if step.settled_s > self._watch_s / 2:
-            raise DeviceError(f"{change} but did not settle: use a steadier load or watch longer")
+        if not step.fell:
+            raise DeviceError(f"{step.told(cause)}: the load is too light, or this has no effect")
+        self.require_settled(cause, step)
         return step
+
+    def require_settled(self, cause: str, step: CalibrationStep) -> None:
+        if step.settled_s > self._watch_s / 2:
+            raise DeviceError(
+                f"{step.told(cause)} but did not settle: use a steadier load or watch longer"
+            )
 
     def _require_untouched(self, limits: Limits) -> None:
         if self._control.limits() != limits:
