@@ -147,7 +147,8 @@ class RampDesk:
         self._saves.watch(snapshot)
         self.strays.watch(snapshot, snapshot.envelope.server_table.readings["draw_w"])
         self._undeclared.watch(snapshot, self._saves.awaited)
-        swings = HeldSwings(snapshot, self.stray_step_w, self._undeclared.more_w)
+        step_w = max(self.stray_step_w, _tenant_step_w(snapshot))
+        swings = HeldSwings(snapshot, step_w, self._undeclared.more_w)
         overdue_w = self._saves.claimed_w + dips_claim_w(snapshot) + _late_caps_w(snapshot)
         standing = StandingClaims(swings.claim, overdue_w + self._retried.claim_w(snapshot))
         settle_s = snapshot.ratings.pause_settle_s + max(snapshot.inventory.lags_s, default=0.0)
@@ -223,6 +224,13 @@ def _fits_beside_writes(raises: Raises, snapshot: SiteSnapshot) -> bool:
     writes_w = float(snapshot.units.sum(awaited_writes_w(snapshot)).max(initial=0))
     largest_w = ramp_limit.largest_step_w(snapshot.inventory.site)
     return not (writes_w and raises.quick_w[0]) or raises.quick_w[0] + writes_w <= largest_w
+
+
+def _tenant_step_w(snapshot: SiteSnapshot) -> float:
+    """The most that a throttled server rises by, when a tenant comes that may not be throttled."""
+    share, draws = snapshot.allocations.unsliced_share, snapshot.draws
+    at = np.flatnonzero(snapshot.throttled & (share > 0))
+    return float((share[at] * (draws.high_w[at] - draws.idle_w[at])).max(initial=0))
 
 
 def _late_caps_w(snapshot: SiteSnapshot) -> float:

@@ -58,7 +58,7 @@ class Draws:
         """The throttle that an order asks for. It is 1 from the lowest cap on."""
         return between((cap_w - self.idle_w) / self._span_w, 0, 1)
 
-    def order_w(self, share: Floats) -> Floats:
+    def order_w(self, share: Floats | float) -> Floats:
         """The order that asks for this throttle."""
         return self.idle_w + share * self._span_w
 
@@ -117,10 +117,14 @@ class Draws:
         """None if no server is throttled, which spares most looks some passes."""
         if run is None or run.all():
             return self.share(cap_w) if (cap_w < self.knee_w).any() else None
-        return select(run, self.share(cap_w), LEAST_SHARE)
+        return select(run, self.share(cap_w), self._frozen_share)
 
     def _in_effect_w(self, cap_w: Floats) -> Floats:
         return np.maximum(cap_w, self._uncappable_w)
+
+    @derived
+    def _frozen_share(self) -> Floats:
+        return self.share(np.ceil(self.order_w(LEAST_SHARE) - 0.01))
 
     @derived
     def _span_w(self) -> Floats:
