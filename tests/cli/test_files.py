@@ -56,8 +56,7 @@ def test_a_file_in_place_of_the_folder_is_named_and_left(tmp_path):
     assert (tmp_path / "taken").read_text() == "mine"
 
 
-def test_the_relays_unit_gives_its_folder_in_a_way_that_the_last_release_ignores(monkeypatch):
-    """0.5.0 has no `--state`, and going back to it does not change the unit."""
+def test_the_relays_unit_gives_its_folder_by_the_environment(monkeypatch):
     unit, started = (ROOT / "deploy" / "wattlease-relay@.service").read_text(), []
     [words] = [line.split()[1:] for line in unit.splitlines() if line.startswith("ExecStart=")]
     assert [word for word in words if word.startswith("--")] == ["--keys"]

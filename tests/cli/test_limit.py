@@ -39,12 +39,12 @@ def test_a_slip_is_named_and_nothing_is_sent(run, cluster, line, says):  # noqa:
 @pytest.mark.parametrize(
     ("line", "sent"),
     [
-        ("set feed 31.5MW", api.SetLimit("feed", 8, 31.5)),
+        ("set feed 31.5MW", api.SetLimit("feed", 7, 31.5, turn=1)),
         ("set feed 0MW --mandatory --number 20", api.SetLimit("feed", 20, 0, mandatory=True)),
-        ("lift feed", api.SetLimit("feed", 8, None)),
+        ("lift feed", api.SetLimit("feed", 7, None, turn=1)),
     ],
 )
-def test_a_limit_gets_the_next_number_unless_it_is_given_one(run, cluster, line, sent):  # noqa: F811
+def test_a_limit_gets_the_next_turn_unless_it_is_given_a_number(run, cluster, line, sent):  # noqa: F811
     assert run(f"limit {line}").exit_code == Exit.OK
     assert set(asked(cluster, api.SetLimit)) == {sent}
 
@@ -83,7 +83,7 @@ def test_a_coarser_report_does_not_replace_one_that_was_saved(run, cluster, tmp_
 
 
 @pytest.mark.parametrize(("latest", "number"), [(LIMIT, 7), (None, -1)])
-def test_after_an_upgrade_a_limit_takes_a_turn_and_no_number(run, cluster, latest, number):  # noqa: F811
+def test_a_limit_set_by_hand_takes_a_turn_and_no_number(run, cluster, latest, number):  # noqa: F811
     script(cluster, GetStandingLimit=replace(STANDING, latest=latest, turn=0))
     assert run("limit lift feed").exit_code == Exit.OK
     assert set(asked(cluster, api.SetLimit)) == {api.SetLimit("feed", number, None, turn=1)}

@@ -1,16 +1,12 @@
 """`wattlease site`, against a fake controller."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.config.test_pairs import SHIFTED, SITE, written
-from tests.daemons.rig import small_site
 from wattlease.cli.main import app
 from wattlease.cli.terminal import Exit
-from wattlease.client.blocking import Client
 from wattlease.config import sitefile
 from wattlease.model import api, packing
 from wattlease.model.relay_pairs import pairs_of
@@ -62,26 +58,3 @@ def test_an_export_reads_back_as_the_site_in_force(run, tmp_path):
     (path := tmp_path / "exported.toml").write_text(run("export").stdout)
     exported = sitefile.load(path)
     assert (replace(exported, servers=SITE.servers), pairs_of(exported)) == (SITE, pairs_of(SITE))
-
-
-@pytest.mark.parametrize(("in_use", "sent_mw"), [(5, None), (6, 0.0)])
-def test_the_default_gap_is_proposed_only_once_the_format_holds_it(
-    cluster, tmp_path, monkeypatch, in_use, sent_mw
-):
-    site = small_site(servers=20)
-    status = SimpleNamespace(versions=SimpleNamespace(format=in_use))
-    monkeypatch.setattr(Client, "status", lambda _: status)
-    for controller in cluster.controllers:
-        controller.answer = lambda request: (
-            SiteRevision(3, packing.pack(site))
-            if isinstance(request, api.GetSite)
-            else SitePlan(3, [], [], False)
-        )
-    cluster.profile().write(tmp_path / "client.toml")
-    env = {"WATTLEASE_CONFIG": str(tmp_path / "client.toml")}
-    path = str(written(tmp_path, replace(site, slice_gap_mw=0.0)))
-    for verb in ("apply", "export"):
-        result = CliRunner().invoke(app, ["site", verb, path], env=env, catch_exceptions=False)
-    (asked,) = (each for each in cluster.asked if isinstance(each, api.ApplySite))
-    assert packing.unpack(asked.packed, site).slice_gap_mw == sent_mw
-    assert ('slice_gap_mw = "any"' in result.stdout) == (in_use == 6)

@@ -10,7 +10,7 @@ import pytest
 from tests.agent.fakes import Machine
 from tests.daemons.rig import small_site
 from tests.devices.fakes import eventually
-from wattlease.daemons.guard import FAILED_TURNS, GuardDisk, Guards
+from wattlease.daemons.guard import GuardDisk, Guards
 from wattlease.daemons.release import HeldError
 from wattlease.devices.found_limits import RecordingControl
 from wattlease.system.loop import Loop
@@ -88,13 +88,3 @@ def test_a_guard_does_not_start_during_a_release():
 
     with pytest.raises(HeldError):
         GuardDisk(SITE, Disk(errno.EIO), refuse, list)
-
-
-def test_a_guard_takes_its_job_from_the_disk_only_once_that_has_failed_for_some_turns(disk):
-    machine, taken = Machine(), []
-    tended = GuardDisk(SITE, disk, lambda: disk.touch() or machine, list, taken.append)
-    for _ in range(FAILED_TURNS):
-        tended.tend(stuck=False)
-    assert not taken
-    tended.tend(stuck=False)
-    assert eventually(lambda: taken == [False])

@@ -30,7 +30,7 @@ async def test_a_file_is_reported_unless_the_site_was_changed_since_it_was_read(
     in_force = small_site()
     checker = SelfChecker(replace(in_force, ramp_mw_per_s=0.1), Log("c1"))
     applied_at = datetime.now(UTC) + timedelta(seconds=applied_s)
-    await checker.compare(SiteRevision(number, b"", "operator", applied_at), in_force, 6)
+    await checker.compare(SiteRevision(number, b"", "operator", applied_at), in_force)
     expected = "change ramp_mw_per_s of the site from 1.0 to 0.1"
     assert [expected in alarm for alarm in alarms(checker.found)] == [True] * warned
 
@@ -50,13 +50,3 @@ def test_no_two_controllers_certificates_end_in_the_same_fortnight(tmp_path):
     files = (made.node_folder(each.name) / credentials.TLS_FILE for each in site.controllers)
     first, second, third = (certificates.expiry(file.read_bytes()) for file in files)
     assert min(first - second, second - third) > timedelta(days=14)
-
-
-@on_loop
-async def test_a_files_default_gap_is_reported_only_once_the_log_could_hold_it():
-    in_force, revision = small_site(), SiteRevision(0, b"", "operator", NOON)
-    checker = SelfChecker(replace(in_force, slice_gap_mw=0.0), Log("c1"))
-    await checker.compare(revision, in_force, 5)
-    assert checker.found.ignored == []
-    await checker.compare(revision, in_force, 6)
-    assert "slice_gap_mw" in checker.found.ignored[0]

@@ -1,5 +1,7 @@
 """A paused job passes from an earlier release's runner to this one, with its keeper and slicers."""
 
+import errno
+import json
 import shutil
 import subprocess
 
@@ -7,10 +9,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.formats.installs import NO_HISTORY, RELEASE_0_4, RELEASE_0_5, Install, in_history
+from tests.formats.installs import (
+    NO_HISTORY,
+    RELEASE_0_4,
+    RELEASE_0_5,
+    RELEASE_0_6,
+    Install,
+    in_history,
+)
 from tests.runner.conftest import yard  # noqa: F401
 from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still
 from tests.runner.slices import slicers
+from tests.runner.test_diskless_pauses import failing
 from wattlease.model.slices import Pattern
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.slicing import SLICING, WAITING
@@ -29,11 +39,11 @@ start = msgspec.json.decode(sys.argv[3], type=Start)
 
 class Server:
     def __init__(self, yard, folder, how, in_use=4):  # noqa: F811
-        commit = RELEASE_0_4 if in_use == 4 else RELEASE_0_5
+        commit = {4: RELEASE_0_4, 5: RELEASE_0_5, 6: RELEASE_0_6}[in_use]
         self.yard, self.how, self.release = yard, how, Install(folder).put_commit(commit)
         self.places = yard.folder / "a", yard.folder / "launched"
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
-        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, format=in_use)
+        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, unused=in_use)
 
     def old(self, code):
         start = msgspec.json.encode(self.start)
@@ -51,7 +61,7 @@ class Server:
         self.old("runner.launch(start); runner.scan()")
         assert self.runs(self.new())
         self.old("runner.pause()")
-        (runner := self.new()).follow_format(5)
+        (runner := self.new()).moves_old_ranks = True
         assert scan(runner).paused and eventually(lambda: self.is_held(runner))
         return runner
 
@@ -88,33 +98,35 @@ def test_a_job_that_0_4_0_paused_is_adopted_and_moved_to_memory(yard, tmp_path, 
 
 
 @each_pause
-def test_a_job_that_0_5_0_paused_is_adopted(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how, in_use=5)
+@pytest.mark.parametrize("in_use", [5, 6])
+def test_a_job_that_a_later_release_paused_is_adopted(yard, tmp_path, how, in_use):  # noqa: F811
+    server = Server(yard, tmp_path, how, in_use)
     runner = server.adopt_paused()
     runner.resume()
     assert server.runs(runner)
     server.check_orders(runner)
 
 
-@each_pause
-@pytest.mark.parametrize("in_use", [5, 6], ids=["before the raise", "once it is undone"])
-def test_0_5_0_pauses_and_resumes_a_job_that_began_here(yard, tmp_path, how, in_use):  # noqa: F811
-    server = Server(yard, tmp_path, how, in_use)
-    (runner := server.new()).launch(server.start)
-    assert scan(runner) and server.runs(runner)
-    server.old("runner.pause()")
-    assert eventually(lambda: server.is_held(runner))
-    server.old("assert runner.scan().paused; runner.resume()")
+def test_a_job_of_0_4_0_moves_to_memory_if_its_disk_takes_no_pause(yard, tmp_path, monkeypatch):  # noqa: F811
+    server = Server(yard, tmp_path, "freeze")
+    server.old("runner.launch(start); runner.scan()")
+    runner = server.new()
+    assert server.runs(runner)
+    with failing(monkeypatch, errno.EROFS, server.places[0]):
+        pause(runner)
+    runner = server.new()
+    assert scan(runner).paused and eventually(lambda: server.is_held(runner))
+    runner.resume()
     assert server.runs(runner)
 
 
-@pytest.mark.parametrize("marked", [True, False], ids=["marked", "as begun by 0.2.0"])
-def test_a_job_hears_orders_after_going_back_and_a_second_upgrade(yard, tmp_path, marked):  # noqa: F811
+def test_a_pause_that_0_4_0_could_keep_only_in_its_spare_file_is_taken_over(yard, tmp_path):  # noqa: F811
     server = Server(yard, tmp_path, "freeze")
-    unmarked = "from wattlease.runner import marks; marks.mark = lambda *_: None; "
-    server.old(unmarked * (not marked) + "runner.launch(start); runner.scan()")
-    (runner := server.new()).follow_format(5)
-    eventually(lambda: scan(runner) and (yard.folder / "a/ranks/1-1/orders.json").is_symlink())
-    server.old("runner.save(1, False); runner.release()")
-    (runner := server.new()).save(2, hold=False)
-    assert snapshot(runner, 2) and server.runs(runner)
+    server.old("runner.launch(start); runner.scan()")
+    (spare := yard.folder / "launched.paused").write_bytes(b"paused")
+    record = server.places[0] / "active/1"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"spare": str(spare)}))
+    runner = server.new()
+    assert scan(runner).paused and not spare.exists()
+    runner.resume()
+    assert server.runs(runner)

@@ -1,7 +1,6 @@
 """A job is paused and resumed though its state disk takes no change, or is gone."""
 
 import errno
-import json
 import os
 import shutil
 import signal
@@ -24,7 +23,6 @@ from tests.runner.harness import (
     steps,
 )
 from tests.runner.slices import slicers
-from wattlease.job.mailbox import Mailbox
 from wattlease.model.slices import Pattern
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
@@ -38,13 +36,13 @@ either_pause = pytest.mark.parametrize("how", ["freeze", "slice"])
 
 
 class Server:
-    def __init__(self, yard, how, in_use=0):
+    def __init__(self, yard, how):
         self.yard, self.how = yard, how
         self.disk, self.launched = yard.folder / "a", yard.folder / "launched"
         self.restart()
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
         start = yard.start(shell("exec sleep 900", pause=how))
-        self.runner.launch(replace(start, pattern=pattern, format=in_use))
+        self.runner.launch(replace(start, pattern=pattern))
         scan(self.runner)
         eventually(self.sleepers)
         eventually(self.is_free)
@@ -171,55 +169,6 @@ def test_a_job_between_steps_is_paused_resumed_and_let_go_on_a_read_only_disk(
 
 
 @either_pause
-@pytest.mark.parametrize("paused", [False, True])
-def test_a_rank_of_an_older_format_moves_to_memory_once_that_is_raised_and_it_runs(
-    yard, how, paused
-):
-    server = Server(yard, how, in_use=4)
-    marker = server.disk / "ranks/1-1/paused"
-    pause(server.runner)
-    assert marker.is_file() and not marker.is_symlink()  # As 0.4.0 would look for it.
-    if paused:
-        server.runner.follow_format(5)
-        assert scan(server.runner).paused and not marker.is_symlink()
-    server.runner.resume()
-    eventually(server.is_free)
-    before = {each.pid for each in slicers(yard.folder)}
-    server.runner.follow_format(5)
-    eventually(lambda: scan(server.runner) and not before & {x.pid for x in slicers(yard.folder)})
-    assert server.pause_as_guard() and marker.exists()
-    eventually(server.is_held)
-    server.restart()
-    server.runner.resume()
-    eventually(server.is_free)
-
-
-@either_pause
-def test_a_rank_of_an_older_format_moves_to_memory_if_its_disk_takes_no_pause(
-    yard, monkeypatch, how
-):
-    server = Server(yard, how, in_use=4)
-    with failing(monkeypatch, errno.EROFS, server.disk):
-        pause(server.runner)
-        eventually(lambda: [each.state for each in server.sleepers()] == ["T"])
-    server.restart()
-    assert scan(server.runner).paused
-    server.runner.resume()
-    eventually(server.is_free)
-
-
-def test_a_pause_that_0_4_0_could_keep_only_in_its_spare_file_is_taken_over(yard):
-    server = Server(yard, "freeze", in_use=4)
-    (spare := yard.folder / "launched.paused").write_bytes(b"paused")
-    record = server.disk / "active/1"
-    record.write_text(json.dumps(json.loads(record.read_text()) | {"spare": str(spare)}))
-    server.restart()
-    assert scan(server.runner).paused and not spare.exists()
-    server.runner.resume()
-    eventually(server.is_free)
-
-
-@either_pause
 def test_a_pause_outlives_the_loss_of_the_folder_in_memory(yard, how):
     server = Server(yard, how)
     pause(server.runner)
@@ -240,43 +189,6 @@ def test_a_job_that_cannot_reach_its_orders_is_not_started(yard):
     assert exit_code(runner) == 127 and str(closed) in scan(runner).cause
 
 
-@either_pause
-def test_a_guard_takes_a_rank_of_an_older_format_from_a_disk_that_has_failed(yard, how):
-    server = Server(yard, how, in_use=4)
-    server.runner.follow_format(4)
-    scan(server.runner)
-    server.runner.acknowledge(3)
-    memory, folder = RankMemory(server.launched), server.disk / "ranks/1-1"
-    guard = DisklessPauser(memory, "a", TrustedCalendar(memory.calendar))
-    guard.take_over(stuck=False)
-    assert guard.pause() is None and memory.newest() is None
-    server.disk.rename(away := yard.folder / "away")
-    try:
-        guard.take_over(stuck=True)
-        eventually(lambda: [each.state for each in server.sleepers()] == ["T"])
-    finally:
-        away.rename(server.disk)
-    server.restart()
-    assert scan(server.runner).paused and Mailbox(folder).read_orders().acknowledged == 3
-    server.runner.resume()
-    eventually(server.is_free)
-
-
-def test_slices_of_an_older_format_go_on_though_its_own_slicers_hang(yard):
-    server = Server(yard, "slice", in_use=4)
-    server.runner.follow_format(4)
-    pause(server.runner)
-    eventually(server.is_held)
-    procfs.send(hung := slicers(yard.folder), signal.SIGSTOP)
-    try:
-        memory = RankMemory(server.launched)
-        DisklessPauser(memory, "a", TrustedCalendar(memory.calendar)).take_over(stuck=False)
-        for state in "STST":
-            eventually(lambda state=state: [each.state for each in server.sleepers()] == [state])
-    finally:
-        procfs.send(hung, signal.SIGCONT)
-
-
 def test_a_gang_that_is_held_for_a_move_does_no_work_when_one_state_folder_is_lost(yard):
     def start_agent(name):
         launched = yard.folder / f"{name}.launched"
@@ -295,42 +207,3 @@ def test_a_gang_that_is_held_for_a_move_does_no_work_when_one_state_folder_is_lo
     assert scan(start_agent("a")).exit_code is None
     time.sleep(2)
     assert steps(gang[1]) == before
-
-
-def test_a_step_job_of_an_older_format_is_not_called_resumed_while_it_waits(yard, monkeypatch):
-    runner = ProcessRunner(disk := yard.folder / "a", "a", launched=yard.folder / "launched")
-    yard.runners.append(runner)
-    runner.launch(replace(yard.start(yard.stepper(pause="step")), format=4))
-    pause(runner)
-    with failing(monkeypatch, errno.EROFS, disk):
-        runner.resume()
-        assert scan(runner).paused
-    runner.resume()
-    assert advances(runner)
-
-
-def is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use):
-    """A job that pauses between steps, and that began in format 4."""
-    runner = ProcessRunner(disk := yard.folder / "a", "a", launched=yard.folder / "launched")
-    yard.runners.append(runner)
-    runner.launch(replace(yard.start(yard.stepper(pause="step")), format=4))
-    runner.follow_format(in_use)
-    scan(runner)
-    with failing(monkeypatch, errno.EROFS, disk):
-        runner.pause()
-        if not scan(runner).paused:
-            return False
-        pause(runner)
-        stood_still = stands_still(runner)
-        runner.resume()
-        return stood_still and advances(runner)
-
-
-def test_a_read_only_disk_stops_no_pause_of_an_older_job_after_the_upgrade(yard, monkeypatch):
-    assert is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use=5)
-
-
-def test_before_the_upgrade_is_finished_such_a_job_is_not_called_paused(yard, monkeypatch):
-    """It looks for its pause only on the disk, so the leader must take the power elsewhere."""
-    assert not is_paused_and_resumed_on_a_read_only_disk(yard, monkeypatch, in_use=4)
-    assert not scan(yard.runners[0]).paused and advances(yard.runners[0])

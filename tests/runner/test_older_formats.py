@@ -1,6 +1,5 @@
 """A job that an earlier release took, and that so has no check."""
 
-import pytest
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, exit_code, refusal
@@ -15,11 +14,10 @@ def unchecked(servers):
     return replace(spec, on_exit=replace(spec.on_exit, check=(), saved_codes=(85,)))
 
 
-@pytest.mark.parametrize("in_use", [2, 4, 5])
-def test_a_gang_with_no_check_goes_on_and_is_not_told(yard, in_use):
+def test_a_gang_with_no_check_goes_on_and_is_not_told(yard):
     gang = [yard.runner("a"), yard.runner("b")]
     for rank, runner in enumerate(gang):
-        runner.launch(replace(yard.start(unchecked(2), rank), format=in_use))
+        runner.launch(yard.start(unchecked(2), rank))
     for runner in gang:
         eventually(lambda runner=runner: "up" in runner.log(1))
         runner.save(1, hold=True)

@@ -89,13 +89,3 @@ def test_real_slicers_and_a_resume_leave_it_alone_and_slice_the_rest(yard):
     runner.resume()
     eventually(lambda: not is_stopped(ours))
     assert is_stopped(theirs)
-
-
-def test_while_an_older_slicer_could_have_stopped_it_every_process_is_continued(yard):
-    runner, spec = yard.runner(cgroups=False), shell("echo $$; exec sleep 900", pause="slice")
-    runner.launch(replace(yard.start(spec), pattern=QUICK, format=5))
-    process = procfs.look(int(eventually(lambda: scan(runner) and runner.log(1))))
-    os.kill(process.pid, signal.SIGSTOP)
-    pause(runner)
-    runner.resume()
-    eventually(lambda: not is_stopped(process))

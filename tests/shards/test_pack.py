@@ -13,9 +13,9 @@ from wattlease.shards import pack
 from wattlease.shards.pack import END, ENTRY, FILE, FOLDER, HEADER, MAGIC, PackError
 
 
-def packed(path, exact=True):
+def packed(path):
     with pack.open_folder(str(path)) as folder:
-        return b"".join(pack.pack(folder, pack.measure(folder, exact)))
+        return b"".join(pack.pack(folder, pack.measure(folder)))
 
 
 def unpack(stream, path):
@@ -78,13 +78,6 @@ def test_a_link_is_packed_and_never_followed(tmp_path, inside):
     assert b"not the job's" not in packed(inside)
 
 
-def test_while_old_agents_may_read_it_the_stream_is_theirs(inside):
-    (inside / "state").write_bytes(b"step 100")
-    (inside / "state").chmod(0o600)
-    old = HEADER.pack(MAGIC, 8) + entry(FILE, b"state", b"step 100") + entry(END, mode=0)
-    assert packed(inside, exact=False) == old
-
-
 def test_a_file_that_is_rewritten_while_it_is_read_fails_the_pack(inside):
     (inside / "x").write_bytes(bytes(3 * pack.CHUNK_BYTES))
     os.utime(inside / "x", (1, 1))
@@ -94,17 +87,6 @@ def test_a_file_that_is_rewritten_while_it_is_read_fails_the_pack(inside):
         (inside / "x").write_bytes(b"1" * 3 * pack.CHUNK_BYTES)
         with pytest.raises(PackError, match="'x' changed"):
             list(chunks)
-
-
-@pytest.mark.parametrize("kind", ["file link", "folder link", "pipe"])
-def test_a_plain_stream_takes_no_links_or_special_files(tmp_path, inside, kind):
-    (tmp_path / "private").write_text("not the job's")
-    if kind == "pipe":
-        os.mkfifo(inside / "x")
-    else:
-        (inside / "x").symlink_to(tmp_path / "private" if kind == "file link" else tmp_path)
-    with pytest.raises(PackError, match="link or a special file"):
-        packed(inside, exact=False)
 
 
 @pytest.mark.full

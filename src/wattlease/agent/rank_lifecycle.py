@@ -104,7 +104,7 @@ class RankLifecycle:
         if rank is not None and (rank.shift_s or rank.former_for_s):
             former = rank.former_shift_s, rank.former_for_s
             replies = *replies, Shifted(rank.token, rank.shift_s, *former)
-        if rank is not None and (rank.exit_code or rank.ended_when_told):
+        if rank is not None and rank.exit_code:
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
         if rank is None or rank.exit_code is not None:
@@ -274,7 +274,7 @@ class RankLifecycle:
     def _begin_upload(self, save: Save, rank: Rank) -> None:
         if snapshot := self._runner.snapshot(save.number):
             key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
-            transfer = self._shipper.upload(key, save.token, folder, save.stores, save.exact)
+            transfer = self._shipper.upload(key, save.token, folder, save.stores)
             self._upload = transfer, snapshot
 
     def _uploaded(self, save: Save, transfer: Transfer, local: LocalCheckpoint) -> Saved:

@@ -97,18 +97,14 @@ def _claim(path: Path) -> str:
 
 def _install(welcome: "Welcome", site_file: Path, keys_folder: Path) -> bool:
     """True if a site file that someone else put there was kept."""
-    from msgspec.structs import replace
 
     from wattlease.config import sitefile
-    from wattlease.model.slice_gaps import default_gap_mw
     from wattlease.security.keys import NODE_KEY_FILE, Keyring
     from wattlease.system.files import write_private
 
     kept = site_file.exists() and not site_file.read_bytes().startswith(FIRST_LINE.encode())
     if not kept:
-        # Only controllers use this setting, and release 0.5.0 refuses a file that has it.
-        site = replace(welcome.site, slice_gap_mw=default_gap_mw(welcome.site))
-        write_private(site_file, (FIRST_LINE + sitefile.dumps(site)).encode())
+        write_private(site_file, (FIRST_LINE + sitefile.dumps(welcome.site)).encode())
     Keyring(welcome.keys).save(key_file := keys_folder / NODE_KEY_FILE)
     (keys_folder / CLAIM_FILE).unlink(missing_ok=True)
     if os.geteuid() == 0:  # They are for the daemon's user, whose folder this is.

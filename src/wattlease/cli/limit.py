@@ -156,12 +156,10 @@ def _send(
     raise typer.Exit(Exit.OK if receipt.result == "accepted" else Exit.CONFLICT)
 
 
-def _next_rank(standing: "StandingLimitView") -> tuple[int, int | None]:
-    """A number and a turn that leave the sender its next number, unless an upgrade is under way."""
+def _next_rank(standing: "StandingLimitView") -> tuple[int, int]:
+    """A number and a turn that leave the sender its next number."""
     number = standing.latest.number if standing.latest else None
-    if standing.turn is None:
-        return (number or 0) + 1, None
-    return -1 if number is None else number, standing.turn + 1
+    return -1 if number is None else number, (standing.turn or 0) + 1
 
 
 @app.command("show")

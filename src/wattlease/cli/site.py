@@ -11,7 +11,6 @@ from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, warn
 
 if TYPE_CHECKING:
-    from wattlease.client.blocking import Client
     from wattlease.model.api import ApplySite
     from wattlease.model.relay_pairs import Pair
     from wattlease.model.site import Site
@@ -45,9 +44,6 @@ def apply(
     with connect(config, undecided=_AGAIN, timeout_s=CHANGE_S) as client:
         with explaining_errors():
             written = sitefile.load_as_written(site_file)
-            if written.slice_gap_mw is not None and _cannot_hold_gaps(client):
-                warn("slices keep their old rule until the upgrade is finished: then apply again")
-                written = replace(written, slice_gap_mw=None)
             site, request = proposal(written, client.site(), pairs.read(site_file))
         if revision is not None:
             request = replace(request, revision=revision)
@@ -68,18 +64,14 @@ def apply(
 @app.command()
 def export(site_file: SiteArgument, config: ConfigOption = None) -> None:
     """Print a site file with the running site's inventory, and the rest of this one."""
-    from msgspec.structs import replace
 
     from wattlease.config import sitefile
-    from wattlease.model import packing, slice_gaps
+    from wattlease.model import packing
 
     rest = load_site(site_file)
     with connect(config) as client:
         in_force = client.site()
         site = packing.unpack(in_force.packed, rest)
-        # Daemons of the last release would refuse a file that has the key.
-        if site.silent_budget and _cannot_hold_gaps(client):
-            site = replace(site, slice_gap_mw=slice_gaps.default_gap_mw(site))
     print(f"# Revision {in_force.number}")
     print(sitefile.dumps(site), end="")
 
@@ -98,13 +90,6 @@ def proposal(
 
     site = with_relays(written, pairs_of(packing.unpack(in_force.packed, written)), noted or {})
     return site, ApplySite(in_force.number, packing.pack(site), fixed_settings(site))
-
-
-def _cannot_hold_gaps(client: "Client") -> bool:
-    from wattlease.model.slice_gaps import GAPS_FROM_FORMAT
-
-    versions = client.status().versions
-    return versions is not None and versions.format < GAPS_FROM_FORMAT
 
 
 def _confirm(plan: "SitePlan") -> None:

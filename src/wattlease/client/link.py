@@ -23,14 +23,8 @@ from wattlease.api.routes import (
     WAITED_HEADER,
     Route,
 )
-from wattlease.model.api import FinishJob, ReportOccupancy, Request, ReserveStart, SubmitJob
+from wattlease.model.api import Request
 
-_LATER_FIELDS: dict[type, tuple[str, ...]] = {
-    FinishJob: ("servers",),
-    ReserveStart: ("full_speed", "server_share", "names", "running"),
-    ReportOccupancy: ("gate_open",),
-}
-"""Left out unless they are set: during an upgrade a controller that lacks them would refuse."""
 KEEP_ALIVE_S = 600.0
 ENDLESS = ("time_limit_s", "left_s")
 """In these fields null means that there is no end, so it can stand for infinity."""
@@ -63,17 +57,12 @@ def encode(route: Route, request: Request) -> Message:
         if not fields[name]:
             raise ApiError("invalid", f"the {name} is empty")
     rest = {name: value for name, value in fields.items() if name not in route.path_fields}
-    for later in _LATER_FIELDS.get(type(request), ()):
-        if not rest[later]:
-            del rest[later]
     try:
         path = route.path.format_map({name: _segment(fields[name]) for name in route.path_fields})
         if route.has_body:
             body = rest[route.body_field] if route.body_field else _given(request, rest)
-            body = _without_default_pause(body) if isinstance(request, SubmitJob) else body
             _check_numbers(msgspec.to_builtins(body))
             return Message(route.method, path, msgspec.json.encode(body))
-        # A switch that is off is left out, since a controller of the last release may not know it.
         given = {name: x for name, x in rest.items() if x is not None and x is not False}
         query = urlencode({name: _text(value) for name, value in given.items()})
     except UnicodeError as error:
@@ -96,18 +85,9 @@ def _check_numbers(value: object, name: str = "") -> None:
 
 
 def _given(request: Request, fields: dict[str, Any]) -> dict[str, Any]:
-    """Without the defaults, since a controller of an earlier release refuses a later field."""
+    """Without those at their defaults."""
     defaults = {each.name: each.default for each in structs.fields(request)}
     return {name: value for name, value in fields.items() if value != defaults[name]}
-
-
-def _without_default_pause(job: dict[str, Any]) -> dict[str, Any]:
-    """During an upgrade it may reach a controller that knows no slices, and has its own default."""
-    if job.get("servers") or job["spec"].pause != "slice" or job["spec"].full_speed:
-        return job
-    spec = msgspec.to_builtins(job["spec"])
-    del spec["pause"]
-    return {name: value for name, value in job.items() if name != "servers"} | {"spec": spec}
 
 
 def _segment(text: str) -> str:

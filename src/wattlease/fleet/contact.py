@@ -83,8 +83,6 @@ class SiteContact:
         under_w, over_w = facts.baseline_w, max(facts.peak_w - facts.baseline_w, 0.0)
         if self.outlook is None or not self.in_reach(now):
             return BaselineDoubt(under_w, over_w, explained_w=under_w)
-        if self.outlook.doubt is None and not self.outlook.sure:
-            return BaselineDoubt(under_w, over_w)
         return self.outlook.doubt or BaselineDoubt()
 
     @property

@@ -49,8 +49,6 @@ class RankStatus:
     """The room that `saved` takes; 0 if the rank would have no use for a copy of it."""
     resumed: int = 0
     """The kept checkpoint that the program was given, and may still be reading."""
-    ended_when_told: bool = False
-    """A keeper from before 0.5 only takes its unmodified program to have finished."""
     rehearsal: Literal["due", "passed", "failed"] = "due"
     """What orders to save have shown of an unmodified program."""
     hopeless: bool = False

@@ -10,8 +10,6 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
-FROM_FORMAT = 6
-"""An earlier agent goes by the status on the disk, which must then never be late."""
 IN_USE, WAITING = 0, 1
 """The bytes."""
 _FLOCK = struct.Struct("hhqqi4x")

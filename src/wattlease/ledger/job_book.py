@@ -26,7 +26,6 @@ BATCH = 1.1
 """Finished jobs are forgotten once they pass a limit by this factor."""
 WENT_BACK_FROM_FORMAT = 6
 SAME_DUMP_FROM_FORMAT = 6
-DONE_RANKS_FROM_FORMAT = 6
 
 
 def is_next_revision(old: JobSpec, new: JobSpec) -> bool:

@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from msgspec import Struct, field
 
-OVERHEAD_FROM_FORMAT = 6
 Key = TypeVar("Key")
 
 

@@ -10,7 +10,7 @@ from wattlease.ledger.points import points_of
 from wattlease.ledger.programmes import sold_beside_shares
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.seconds import RUNS_A_PAGE, page_of_seconds
-from wattlease.ledger.shares import OWN_WITHDRAWALS_FROM_FORMAT, ShareRecord
+from wattlease.ledger.shares import ShareRecord
 from wattlease.model.api import GetShareSeconds
 from wattlease.model.fleet_views import HeldShare, TieView
 from wattlease.model.seconds import EventSeconds, SecondsRun
@@ -33,8 +33,7 @@ def share_state(state: State, name: str, place: LogPlace, at: datetime) -> Share
     held = {hold.request.id: hold.confirmed for hold in live_holds(state, share, at)}
     if share is None or share.withdrawn_by is None:
         return ShareState(place, held)
-    history = share.version[0] if state.format >= OWN_WITHDRAWALS_FROM_FORMAT else None
-    return ShareState(place, held, withdrawn=True, history=history)
+    return ShareState(place, held, withdrawn=True, history=share.version[0])
 
 
 def tie_view(state: State, at: datetime) -> TieView:

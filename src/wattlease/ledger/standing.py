@@ -18,7 +18,6 @@ from wattlease.model.findings import Stretch
 from wattlease.model.standing import PlannedLimit, StandingLimitRequest
 from wattlease.replication.audit import Audit, Stamp
 
-PLANS_FROM_FORMAT = 6
 KEPT_WHOLE = 40
 """Of the standing limits that are over, so many keep all their rows. The rest keep a summary."""
 JUDGED_AGAIN_S = 10.0

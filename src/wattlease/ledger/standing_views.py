@@ -18,7 +18,7 @@ from wattlease.model.standing_views import (
 
 
 def standing_view(
-    record: StandingRecord, at: datetime, reach_w: float | None = None, has_turns: bool = False
+    record: StandingRecord, at: datetime, reach_w: float | None = None
 ) -> StandingLimitView:
     request, at_s, live = record.request, at.timestamp(), record.is_live(at)
     begun, _ = split(record.steps_at(at_s), at_s)
@@ -45,7 +45,7 @@ def standing_view(
         total=_span(record.total) if record.total else None,
         evidence=record.findings,
         adapter=record.adapter,
-        turn=record.next_turn[1] - 1 if has_turns and live else None,
+        turn=record.next_turn[1] - 1 if live else None,
         plan_number=record.plan_number,
     )
 

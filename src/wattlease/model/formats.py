@@ -11,6 +11,10 @@ from msgspec import Raw, Struct, msgpack
 
 FIRST_ROLLING_FORMAT = 7
 """Earlier formats are only read from disks. Their daemons cannot run beside this release's."""
+OTHER_RELEASE = (
+    "A peer runs another release, which cannot run beside this one. It counts as silent until "
+    "both run the same: see docs/upgrading.md"
+)
 
 Kind = TypeVar("Kind")
 

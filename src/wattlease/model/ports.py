@@ -96,8 +96,6 @@ class Rank(Struct, gc=False):
     """False if it failed because the server could not make ready for it."""
     awaits_verdict: bool = False
     """It has saved, and does no work until it hears whether that checkpoint counts."""
-    ended_when_told: bool = False
-    """A keeper from before 0.5 only takes it to have finished."""
     rehearsal: Rehearsal = "due"
     hopeless: bool = False
     """It has failed, and would on any server."""
@@ -219,9 +217,7 @@ class Transfer(Protocol):
 
 
 class Shipper(Protocol):
-    def upload(
-        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
-    ) -> Transfer:
+    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> Transfer:
         """Pack a folder and have it fsynced by two of `stores`, preferring the first."""
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:

@@ -126,4 +126,4 @@ class SiteOutlook(Struct, frozen=True):
     era: str = ""
     """Its calendar has not stepped while this has been the same. Empty between two eras."""
     doubt: BaselineDoubt | None = None
-    """Of its baseline. A site of format 5's release says only whether it is `sure`."""
+    """Of its baseline."""

@@ -10,7 +10,6 @@ from math import ceil
 
 from wattlease.model.site import ServerType, Site
 
-GAPS_FROM_FORMAT = 6
 ANY_GAP = "any"
 """What a file says for a `slice_gap_mw` of None."""
 DEEPEST_GAP = 0.6

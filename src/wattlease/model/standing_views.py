@@ -98,8 +98,7 @@ class StandingLimitView(Struct):
     adapter_silent: bool = False
     """It has stopped checking in, so the grid's limits may not be arriving."""
     turn: int | None = None
-    """How many limits have followed the latest number with none of their own. None while an upgrade
-    holds format 5 in use, in which neither a turn nor a plan can be sent."""
+    """While it stands: how many limits have followed the latest number with none of their own."""
     plan_number: int | None = None
     plan: tuple[PlannedLimit, ...] = ()
     """The limits that are ordered for later. Only a read of this one standing limit has them."""

@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from wattlease.job.attendance import GangMember
-from wattlease.model.tasks import WANTS_SAVE_FROM_FORMAT, Start
+from wattlease.model.tasks import Start
 from wattlease.runner.check import DONE, CheckResult
 from wattlease.runner.telling import DEADLINE_S
 from wattlease.runner.unmodified import AwakeClock
@@ -38,7 +38,6 @@ class DoneRanks:
         """`has_finished` gives None for as long as the program runs."""
         self._gang, self._clock, self._has_finished = gang, clock, has_finished
         self._independent = start.spec.on_exit is not None and start.spec.on_exit.independent
-        self._may_ask = not 0 < start.format < WANTS_SAVE_FROM_FORMAT
         self.handed_in = 0
         """The last checkpoint that this rank has handed over since it was done."""
         self.logged = False
@@ -46,7 +45,7 @@ class DoneRanks:
         self._awaited = False
         self._failed_s: float | None = None
         self._refusals: set[int] = set()
-        if self._independent and self._may_ask and start.spec.servers > 1:
+        if self._independent and start.spec.servers > 1:
             gang.while_meeting = self._looking_alone
 
     def meet(self, done: bool) -> bool:
@@ -54,7 +53,7 @@ class DoneRanks:
         if not (self._independent and self._gang.confers):
             return False
         self.logged |= 0 < self.handed_in <= self._gang.mailbox.read_orders().acknowledged
-        wants_save = done and self._may_ask and not self.logged
+        wants_save = done and not self.logged
         self._awaited = self._gang.on_any_rank(wants_save)
         return wants_save
 

@@ -129,7 +129,6 @@ class Instance:
             former_shift_s=former_shift_s,
             former_for_s=former_for_s,
             cause=folder.last_words(exit_code) if exit_code else "",
-            ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,
             hopeless=status.hopeless,
             awaits_verdict=self._waits(status.waiting)
@@ -187,13 +186,3 @@ class DisklessPauser:
         self._known.folder.mark(paused=True)
         self._known.settle()
         return self._known.record if ran else None
-
-    def take_over(self, stuck: bool) -> None:
-        """The disk has failed under a rank of an older format. Its slices go on, or can begin."""
-        if self._memory.newest() is None and (found := self._memory.newest(standby=True)):
-            record, folder = found
-            wanted = record.pause != "step" and (stuck or Slicing(folder).under_way())
-            if wanted and Instance(record, folder, self._server, self._calendar).pausable:
-                folder.mark(paused=True)
-                folder.standby.rename(folder.record)
-                self.pause()

@@ -24,8 +24,6 @@ from wattlease.runner.procfs import Process
 from wattlease.runner.stop_signals import Send
 from wattlease.system import clock
 
-OWN_STOPS_FROM_FORMAT = 6
-"""Until then a server may go back to a release whose slicers stop processes and list none."""
 PATIENCE_S = 0.02
 """How long an edge waits for the lock. The other slicer is making the same edge meanwhile."""
 HUNG_S = 0.25

@@ -20,9 +20,6 @@ from wattlease.runner import procfs
 from wattlease.runner.folders import InstanceRecord, RankFolder, make_folder
 from wattlease.runner.slicing import Slicing
 
-IN_MEMORY_FROM_FORMAT = 5
-"""Until then a server may go back to a release that pauses a rank only through its folder."""
-
 
 class RankMemory:
     def __init__(self, launched: Path) -> None:
@@ -32,12 +29,11 @@ class RankMemory:
         self.stopped = self.path / "stopped"
         self._boot = procfs.boot_id()
 
-    def newest(self, standby: bool = False) -> tuple[InstanceRecord, RankFolder] | None:
+    def newest(self) -> tuple[InstanceRecord, RankFolder] | None:
         with suppress(OSError, ValueError):
             names = [name for name in os.listdir(self.path) if "-" in name]
             home = self.path / max(names, key=lambda name: int(name.partition("-")[0]))
-            file = RankFolder(home).standby if standby else RankFolder(home).record
-            record = msgspec.json.decode(file.read_bytes(), type=InstanceRecord)
+            record = msgspec.json.decode(RankFolder(home).record.read_bytes(), type=InstanceRecord)
             if record.boot == self._boot:
                 return record, RankFolder(Path(record.folder), home)
         return None
@@ -58,12 +54,6 @@ class RankMemory:
         if slices := Slicing(on_disk).read():
             Slicing(folder).prepare(replace(slices, calendar=str(self.calendar)))
         return replace(record, memory=str(folder.memory), folder=str(on_disk.folder), spare="")
-
-    def stand_by(self, record: InstanceRecord, on_disk: RankFolder) -> None:
-        """Keep a copy with which the guard can take the rank in, should the disk fail."""
-        standby = self.home_of(on_disk).standby
-        if not standby.exists():
-            replace_file(standby, msgspec.json.encode(self.take_in(record, on_disk)))
 
     def home_of(self, on_disk: RankFolder) -> RankFolder:
         return RankFolder(on_disk.folder, self.path / on_disk.folder.name)

@@ -58,7 +58,6 @@ class PackError(Exception):
 class Extent(Struct, frozen=True):
     size: int
     payload: int
-    exact: bool
 
 
 class _Piece(Struct, frozen=True):
@@ -105,9 +104,8 @@ def _head(kind: bytes, name: str, mode: int, size: int) -> bytes:
 class _Walk:
     """One pass over a folder. It is sorted, so that a second pass gives the same bytes."""
 
-    def __init__(self, top: int, exact: bool) -> None:
+    def __init__(self, top: int) -> None:
         self._owner = os.fstat(top).st_uid
-        self._exact = exact
         self._entries = 0
         self._linked: dict[tuple[int, int], int] = {}
 
@@ -144,13 +142,11 @@ class _Walk:
             raise PackError(f"a path under {path[:60]!r} is over {MAX_PATH_BYTES} bytes long")
         if seen.st_uid != self._owner:
             raise PackError(f"{path!r} is another user's file, or a hard link to one")
-        if not self._exact and kind not in (FILE, FOLDER):
-            raise PackError(f"{path!r} is a link or a special file: finish the upgrade first")
         return kind
 
     def _first_name(self, seen: os.stat_result) -> int | None:
         """The number of an earlier entry for the same file."""
-        if not self._exact or seen.st_nlink == 1:
+        if seen.st_nlink == 1:
             return None
         first = self._linked.setdefault((seen.st_dev, seen.st_ino), self._entries - 1)
         return first if first < self._entries - 1 else None
@@ -160,7 +156,7 @@ class _Walk:
         with _closing(os.open(name, flags, dir_fd=folder)) as file:
             if not os.path.samestat(seen, os.fstat(file)):
                 raise PackError(f"{path!r} was replaced while it was packed")
-            if self._exact and has_holes(seen):
+            if has_holes(seen):
                 yield _Piece(self._head(SPARSE, name, seen, size))
                 yield from (_Piece(SPAN.pack(*x), file, *x) for x in data_spans(file, size))
                 yield _Piece(SPAN.pack(0, 0))
@@ -170,20 +166,20 @@ class _Walk:
                 raise PackError(f"{path!r} changed while it was packed")
 
     def _head(self, kind: bytes, name: str, seen: os.stat_result, size: int) -> bytes:
-        time = TIME.pack(*divmod(seen.st_mtime_ns, _NS)) if self._exact else b""
+        time = TIME.pack(*divmod(seen.st_mtime_ns, _NS))
         return _head(kind, name, seen.st_mode, size) + time
 
 
-def measure(folder: int, exact: bool = True) -> Extent:
+def measure(folder: int) -> Extent:
     heads = payload = 0
-    for piece in _Walk(folder, exact).folder(folder):
+    for piece in _Walk(folder).folder(folder):
         heads, payload = heads + len(piece.head), payload + piece.size
-    return Extent(HEADER.size + heads + payload, payload, exact)
+    return Extent(HEADER.size + heads + payload, payload)
 
 
 def _pieces(folder: int, extent: Extent) -> Iterator[bytes]:
-    yield HEADER.pack(EXACT_MAGIC if extent.exact else MAGIC, extent.payload)
-    for piece in _Walk(folder, extent.exact).folder(folder):
+    yield HEADER.pack(EXACT_MAGIC, extent.payload)
+    for piece in _Walk(folder).folder(folder):
         yield piece.head
         for done in range(0, piece.size, CHUNK_BYTES):
             yield os.pread(piece.file, min(CHUNK_BYTES, piece.size - done), piece.offset + done)

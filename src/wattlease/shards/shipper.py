@@ -136,10 +136,10 @@ class _Sent(NamedTuple):
 
 
 class _Upload(StoreTransfer):
-    def run(self, path: str, stores: tuple[str, ...], exact: bool) -> None:
+    def run(self, path: str, stores: tuple[str, ...]) -> None:
         try:
             with pack.open_folder(path) as folder:
-                self._upload(folder, stores, pack.measure(folder, exact))
+                self._upload(folder, stores, pack.measure(folder))
         finally:
             if self.fenced and self._shipper.on_stale is not None:
                 self._shipper.on_stale(self._key, self._token)
@@ -311,10 +311,10 @@ class StoreShipper:
         self._last_download: StoreTransfer | None = None
 
     def upload(
-        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
+        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]
     ) -> StoreTransfer:
         upload = _Upload(self, key, token)
-        return self._begin(upload, lambda: upload.run(folder, stores, exact))
+        return self._begin(upload, lambda: upload.run(folder, stores))
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> StoreTransfer:
         """The folder is left empty unless the transfer succeeds."""

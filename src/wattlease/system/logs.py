@@ -11,6 +11,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from wattlease.model.formats import OTHER_RELEASE
 from wattlease.system import clock
 from wattlease.system.clock import Later
 
@@ -74,13 +75,15 @@ class Log:
 
     def tally(self, drops: Counter[str], later: Later) -> None:
         """From now on, log the running counts of dropped messages whenever they have grown."""
-        logged = 0
+        logged = foreign = 0
 
         def look() -> None:
-            nonlocal logged
+            nonlocal logged, foreign
             if drops.total() > logged:
                 logged = drops.total()
-                self("dropped", **drops)
+                why = {"why": OTHER_RELEASE} if drops["other_version"] > foreign else {}
+                foreign = drops["other_version"]
+                self("dropped", **drops, **why)
             later(REPEAT_S, look)
 
         later(REPEAT_S, look)

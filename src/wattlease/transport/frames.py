@@ -15,6 +15,7 @@ from hmac import compare_digest
 import msgspec
 from msgspec import Struct
 
+from wattlease.model.formats import OTHER_RELEASE
 from wattlease.model.release import THIS
 from wattlease.security.keys import Generation, Keyring, Node, Role, derive
 from wattlease.transport.tls import TlsError, Tunnel
@@ -160,7 +161,9 @@ class Session:
         self.version = self._versions.get(tunnel.protocol, 0)
         if not self.version:
             ours = ", ".join(map(str, self._versions.values()))
-            raise LinkError("other_version", f"the peer reads none of these formats: {ours}")
+            who = " ".join(self.peer or ())
+            detail = f"{who} reads none of these formats: {ours}. {OTHER_RELEASE}"
+            raise LinkError("other_version", detail)
         tunnel.write(_LENGTH.pack(0))
         return True
 

@@ -20,10 +20,8 @@ class PlantShipper:
         self._open: set[_Watched] = set()
         server.set_moving(False)
 
-    def upload(
-        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
-    ) -> Transfer:
-        return self._watch(self._shipper.upload(key, token, folder, stores, exact), writes=True)
+    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> Transfer:
+        return self._watch(self._shipper.upload(key, token, folder, stores), writes=True)
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> Transfer:
         if self.server.disk_is_full:

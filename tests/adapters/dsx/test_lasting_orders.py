@@ -53,12 +53,10 @@ def test_a_status_acknowledges_only_what_the_log_has(agent):
     assert (listed_mw(), agent.sender.feed()["event"]) == ([30, 25], "target_set")
 
 
-@pytest.mark.parametrize("why", ["an upgrade", "a restore"])
-def test_a_plan_that_the_log_lacks_is_sent_as_soon_as_it_can_be(agent, why):
-    agent.cluster.turn = None if why == "an upgrade" else 0
+def test_a_plan_that_the_log_lacks_is_sent_as_soon_as_it_can_be(agent):
     assert agent.sets(target(30), target(25, T + 200)) == 30
-    assert bool(agent.cluster.plans["site"][1]) == (why == "a restore")
-    agent.cluster.turn, agent.cluster.plans["site"] = 0, (None, ())
+    assert agent.cluster.plans["site"][1]
+    agent.cluster.plans["site"] = None, ()
     agent.at(T + 5)
     assert [each.limit_mw for each in agent.cluster.plans["site"][1]] == [30, 25]
 

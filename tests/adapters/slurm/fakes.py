@@ -22,7 +22,6 @@ from wattlease.adapters.slurm.ports import (
 from wattlease.adapters.slurm.rules import slurm_settings
 from wattlease.api.errors import ApiError
 from wattlease.ledger.job_book import is_next_revision
-from wattlease.ledger.records import FORMAT
 from wattlease.model.site import Server, ServerType, Site, Workload
 from wattlease.model.views import Hold, Holds, Page, Reservation
 
@@ -253,7 +252,6 @@ class FakeCluster:
 
     def __init__(self, slurm: FakeSlurm) -> None:
         self.standing_limits = []
-        self.format = FORMAT
         self.named: list[tuple[tuple[str, ...], bool]] = []
         """Of the questions that named servers: those, and whether the job was running."""
         self._slurm = slurm
@@ -325,10 +323,7 @@ class FakeCluster:
             )
             for due, end in (map(_date, window) for window in self.logged)
         ]
-        versions = SimpleNamespace(format=self.format)
-        return SimpleNamespace(
-            at=at, events=events, standing_limits=self.standing_limits, versions=versions
-        )
+        return SimpleNamespace(at=at, events=events, standing_limits=self.standing_limits)
 
     def report_occupancy(self, occupied, fault=None):
         at, spans = self._spans()

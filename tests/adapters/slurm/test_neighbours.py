@@ -72,14 +72,12 @@ def test_a_note_that_is_written_over_is_put_back_for_the_next_adapter(booked):
 
 
 @pytest.mark.parametrize("gang_first", [False, True])
-@pytest.mark.parametrize("format", [5, 6])
-def test_a_start_that_puts_a_gang_at_full_speed_is_asked_for_so(booked, gang_first, format):
-    booked.cluster.format = format
+def test_a_start_that_puts_a_gang_at_full_speed_is_asked_for_so(booked, gang_first):
     booked.slurm.add(1, *ALL[: 5 if gang_first else 1], **PLAIN if gang_first else FIXED)
     booked.slurm.add(2, node_count=1 if gang_first else 5, **FIXED if gang_first else PLAIN)
     booked.run(2)
     assert booked.cluster.asked == [(5, "never", None, True, "full speed")]
-    assert booked.cluster.named == [(ALL, False)] * (format == 6)
+    assert booked.cluster.named == [(ALL, False)]
 
 
 def test_a_gang_keeps_off_the_node_of_a_job_that_can_be_lent_nothing(booked):

@@ -72,13 +72,11 @@ def test_a_job_that_was_lent_time_goes_on_in_a_reservation_that_is_extended(worl
     assert world.slurm.now - EPOCH == pytest.approx(1200 + 60 + OVERTIME_S, abs=2)
 
 
-@pytest.mark.parametrize(("format", "named"), [(5, []), (6, [(("g1", "g2"), True)])])
-def test_a_raise_is_asked_for_as_the_same_job_running_on(world, format, named):
-    world.cluster.format = format
+def test_a_raise_is_asked_for_as_the_same_job_running_on(world):
     world.cluster.book(7200, 60)
     world.slurm.add(1, "g1", "g2", "login1", limit_min=10)
     world.run(2)
     world.slurm.change("1", limit_min=600)
     world.restart()
     world.run(2)
-    assert len(world.cluster.asked) == 1 and world.cluster.named == named
+    assert len(world.cluster.asked) == 1 and world.cluster.named == [(("g1", "g2"), True)]

@@ -171,21 +171,20 @@ def test_a_job_that_always_fails_on_the_only_free_server_is_given_up_within_two_
     assert job(site, "next").state == "failed"
 
 
-@pytest.mark.parametrize("told", [True, False])
-def test_a_job_that_is_only_taken_to_be_done_says_so_and_can_be_restarted(told):
+def test_a_job_that_is_done_keeps_no_copy_and_is_not_restarted():
     site = small_site()
     site.ask(api.CheckpointJob(JOB))
     site.wait(5)
     runner = site.cluster.servers[site.cluster.site.index_of[job(site).servers[0]]].agent.hardware
     scan = runner.scan
-    runner.scan = lambda: (rank := scan()) and replace(rank, exit_code=0, ended_when_told=told)
+    runner.scan = lambda: (rank := scan()) and replace(rank, exit_code=0)
     site.wait(5)
     view, runner.scan = job(site), scan
-    assert (view.state, "taken to have finished" in view.why) == ("done", told)
-    assert copies(site) == 2 * told
+    assert view.state == "done"
+    assert copies(site) == 0
     site.ask(api.RestartJob(JOB))
     site.wait(5)
-    assert job(site).state == ("running" if told else "done")
+    assert job(site).state == "done"
 
 
 def test_the_time_that_a_job_waits_to_start_elsewhere_is_no_proof_against_a_server():

@@ -1,11 +1,13 @@
 """A restored leader promises nothing that it cannot know, rewinds nothing and revives nothing."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tests.control.jobs.test_roll_call import SPEC, Site
 from tests.control.jobs.test_roll_call_servers import Grown
 from tests.control.live import LiveSite
+from wattlease.ledger.records import RollCall
+from wattlease.ledger.state import decode, encode
 from wattlease.model import api
 from wattlease.model.api import Caller
 from wattlease.model.jobs import JobSpec
@@ -236,8 +238,17 @@ def test_a_job_that_only_the_stores_know_keeps_its_team():
 
 
 def as_if_from_format_5(monkeypatch):
-    replay = backups.replay
-    monkeypatch.setattr(backups, "replay", lambda *args: replace(replay(*args), format=5))
+    """As if 0.5.0 had restored the log, and the upgrade had come before the roll call ended."""
+    refound = backups.refound
+
+    def without_doubts(*given, **named):
+        stored = refound(*given, **named)
+        state = decode(stored.snapshot.data)
+        state.roll_call = RollCall(*astuple(state.roll_call)[:5])
+        state.format, state.access.doubted = 5, []
+        return replace(stored, snapshot=replace(stored.snapshot, data=encode(state)))
+
+    monkeypatch.setattr(backups, "refound", without_doubts)
 
 
 @pytest.mark.parametrize(

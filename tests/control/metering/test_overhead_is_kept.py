@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.metering.test_lost_phase import COOLING_W, CooledSite
 from tests.control.power.test_booked_drops import restart_controllers
-from wattlease.control.metering import power_recorder
+from wattlease.control.metering.site_meter import SiteMeterValidator
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -34,8 +34,8 @@ def test_an_event_is_met_after_every_controller_restarts_with_the_meter_silent(n
     assert_met(live, answer)
 
 
-def test_where_the_log_cannot_keep_the_overhead_nothing_is_raised(monkeypatch):
-    monkeypatch.setattr(power_recorder, "OVERHEAD_FROM_FORMAT", 1000)
+def test_while_the_log_lacks_the_overhead_nothing_is_raised(monkeypatch):
+    monkeypatch.setattr(SiteMeterValidator, "unlogged", lambda *_: None)
     live = busy_site()
     answer = live.event("e", 10, 40, drop_mw=0.05)
     restart_with_a_silent_meter(live)

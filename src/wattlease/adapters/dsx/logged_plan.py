@@ -11,7 +11,7 @@ from wattlease.model.standing import PlannedLimit
 
 
 class LoggedPlan:
-    """Its methods raise `ApiError`. They do nothing while an upgrade holds plans back."""
+    """Its methods raise `ApiError`. They do nothing once the standing limit is over."""
 
     def __init__(self, link: LimitLink, id: str) -> None:
         self._link, self._id = link, id

@@ -18,7 +18,6 @@ from wattlease.adapters.kubernetes.tenants import NodeTenants, PodFacts, PodRead
 from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
 from wattlease.kube.objects import BatchJob, CronJob, KubeNode, KubeObject, Pod
 from wattlease.kube.pods import OUR_KEYS, PREFIX
-from wattlease.model.api import NAMED_STARTS_FROM_FORMAT
 from wattlease.model.site import Site
 
 SEAT = f"/apis/coordination.k8s.io/v1/namespaces/{HOME}/leases/adapter"
@@ -101,8 +100,6 @@ class PodPass:
         self._tenants = NodeTenants(site, settings)
         self._registry = Registry(site, PREFIX, cluster, faults.log)
         self._regrouping = Regrouping(site, cluster, faults.log)
-        self._may_name_nodes = False
-        """Not until an upgrade is finished."""
         self._starts = PodStarts(self._gate, cluster, faults.log)
         self._deadlines = JobDeadlines(mirrors.api, lost, faults.log)
 
@@ -159,7 +156,7 @@ class PodPass:
     ) -> None:
         parts = partial(self._tenants.parts, placed, sizes, hurried)
         kept = set(self._site.index_of if needed.spans else ())
-        if kept and self._may_name_nodes and self._regrouping.is_due(now):
+        if kept and self._regrouping.is_due(now):
             known = self._registry.parts
             if not needed.holds_for_event(now):  # No stop is measured then.
                 ideal = parts(known, (), now)
@@ -185,8 +182,6 @@ class PodPass:
             if has_leader:
                 unknown = self._registry.unregistered(busy)
                 status = self._lost.ask(self._cluster, PREFIX, borrowers, unknown, now)
-                format = status.versions.format if status.versions else 0
-                self._may_name_nodes = format >= NAMED_STARTS_FROM_FORMAT
         with self._faults.trying("extend_limits", now):
             if status is None:
                 self._lost.guess(now, borrowers)

@@ -125,7 +125,7 @@ class ActiveAdapter:
                 self._announce(self._promised)
                 view = replace(view, promises=self._promised.spans)
         if needed and status is not None:
-            self._grants.hear(status, self._registry.unshared(self._lost.paused))
+            self._grants.unjoinable = self._registry.unshared(self._lost.paused)
             with trying("judge_raises", now):
                 raises = judge_raises(view, ours, needed.spans, self._grants, self._log)
             with trying("judge_marks", now):

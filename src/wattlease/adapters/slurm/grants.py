@@ -13,9 +13,8 @@ from wattlease.adapters.slurm.limits import why_unlendable
 from wattlease.adapters.slurm.ports import QueueEntry, nodes_of
 from wattlease.adapters.slurm.rules import JobRules
 from wattlease.adapters.slurm.view import SlurmView
-from wattlease.model.api import GRANT_LIFE_S, NAMED_STARTS_FROM_FORMAT, ExternalPause, ReserveStart
+from wattlease.model.api import GRANT_LIFE_S, ExternalPause, ReserveStart
 from wattlease.model.site import Site
-from wattlease.model.views import Status
 
 ASK_AGAIN_S = 5.0
 
@@ -52,13 +51,8 @@ class StartGrants:
         self._at_full_speed: set[str] = set()
         """The handles of those whose grants do not count on slowing them."""
         self._registering = False
-        self._takes_names = False
         self.unjoinable: set[str] = set()
         """A job that started on one of these could be registered only by thawing another."""
-
-    def hear(self, status: Status, unjoinable: set[str]) -> None:
-        versions, self.unjoinable = status.versions, unjoinable
-        self._takes_names = versions is not None and versions.format >= NAMED_STARTS_FROM_FORMAT
 
     def begin_pass(self, holding: bool, registering: bool, now: float) -> None:
         """Unless the cluster is `registering` our jobs, it can only cap those that start.
@@ -121,9 +115,8 @@ class StartGrants:
     def _named(
         self, question: Question | None, nodes: Collection[str], running: bool = False
     ) -> Question | None:
-        """Until an upgrade is finished, the leader has to assume the worst servers instead."""
-        if question is None or not self._takes_names:
-            return question
+        if question is None:
+            return None
         names = sorted(node for node in nodes if node in self._site.index_of)
         return question._replace(names=tuple(names), running=running)
 

@@ -7,7 +7,7 @@ first has left, so in full it would take the others' load. It still goes as low 
 from collections import deque
 from dataclasses import dataclass, field
 
-from wattlease.control.events.reserves import RECOVERING_FROM_FORMAT, Reserves
+from wattlease.control.events.reserves import Reserves
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.reserves import ReserveRecord
 from wattlease.model.timing import LeaseTime
@@ -86,7 +86,6 @@ class Sparing:
         """
         reserves, last = self._reserves, reserve.firings[-1]
         state = reserves.ledger.state
-        may_spare = state.format >= RECOVERING_FROM_FORMAT and not reserve.request.full_hz
-        if not (may_spare and reserves.may_be_recovering(reserve, snapshot)):
+        if reserve.request.full_hz or not reserves.may_be_recovering(reserve, snapshot):
             return 0.0
         return max(state.events[last.event].baseline_w + last.spared_w - baseline_w, 0.0)

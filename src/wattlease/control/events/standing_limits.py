@@ -18,7 +18,7 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.power.remedies import Remedy
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.ledger.standing import PLANS_FROM_FORMAT, StandingAnswered, StandingRecord
+from wattlease.ledger.standing import StandingAnswered, StandingRecord
 from wattlease.ledger.standing_views import standing_view
 from wattlease.ledger.state import Ledger
 from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
@@ -50,10 +50,6 @@ class StandingLimits:
         self.pending = PendingBookings("standing limit", logged, self.decisions, changed)
         self.adapters = AdapterWatch(self.ledger.standing, self.since)
 
-    @property
-    def _has_turns(self) -> bool:
-        return self.ledger.state.format >= PLANS_FROM_FORMAT
-
     def changed(self) -> None:
         """One has been accepted, cancelled or given up."""
         self.commitments.moving.proposed = self.pending.accepted()
@@ -70,7 +66,7 @@ class StandingLimits:
         if not record.accepted:
             self.agendas.arrivals.offered(now)
         reach_w = self._reach_w(record, snapshot)
-        answer = partial(standing_view, at=at, reach_w=reach_w, has_turns=self._has_turns)
+        answer = partial(standing_view, at=at, reach_w=reach_w)
         self.pending.log(
             name, record, StandingAnswered(name, record), reply, answer, snapshot.gate_open
         )
@@ -98,7 +94,7 @@ class StandingLimits:
     ) -> StandingLimitView:
         if not record.is_live(at):
             return standing_view(record, at)
-        view = standing_view(record, at, self._reach_w(record, snapshot), self._has_turns)
+        view = standing_view(record, at, self._reach_w(record, snapshot))
         view.adapter_silent = self.adapters.is_silent(record, snapshot.now)
         return view
 

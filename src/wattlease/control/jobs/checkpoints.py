@@ -394,9 +394,7 @@ class Checkpoints:
         for attempt, server in unasked[:count]:
             stores = self.copy_manager.choose(now)
             last = attempt.job.checkpoint.number if attempt.job.checkpoint else 0
-            save = Save(
-                attempt.token, attempt.number, attempt.hold, stores, exact=True, acknowledged=last
-            )
+            save = Save(attempt.token, attempt.number, attempt.hold, stores, acknowledged=last)
             attempt.asked[server], attempt.asked_at = save, now
             self._give(server, save, now)
 

@@ -26,7 +26,7 @@ RESTORE_TRIES = 3
 """On one server, while the stores that hold the shard are up. One could be a passing fault."""
 SHUN_S, LONGEST_SHUN_S = 5.0, 300.0
 """How long a job waits for other servers before it takes the same again. It doubles each time."""
-INFERRED = "it was told to save, and exited 0 with no file written, so it is taken to have finished"
+
 EXPIRY_LOOK_S = 600.0
 """Checkpoints are kept for weeks, and each look goes through every job."""
 
@@ -40,7 +40,6 @@ class FailureReports:
     restores: dict[int, int] = field(default_factory=dict)
     last_restore: tuple[int, str] | None = None
     """The server and the cause."""
-    ended_when_told: bool = False
 
 
 @dataclass(eq=False)
@@ -73,9 +72,6 @@ class Failures:
         if job.state == "stopping":
             return
         reports = self._reports_of(job)
-        if failed.exit_code == 0:
-            reports.ended_when_told = True
-            return
         if failed.exit_code is not None:
             reports.exits.setdefault(server, failed)
             return
@@ -95,13 +91,6 @@ class Failures:
         exits = self._reports_of(job).exits
         servers = list(dict.fromkeys([*exits, *servers]))
         self._end(job, servers, exits.get(servers[0]) or Failed(job.token, None, ""), now)
-
-    def finished(self, job: JobRecord) -> JobStopping:
-        """Every rank has exited with 0."""
-        reports = self._reports.get(job.number)
-        if reports and reports.token == job.token and reports.ended_when_told:
-            return JobStopping(job.number, job.token, "done", "done", INFERRED, inferred=True)
-        return JobStopping(job.number, job.token, "done", "done")
 
     def failed_restore(self, job: JobRecord) -> tuple[int, str] | None:
         reports = self._reports.get(job.number)

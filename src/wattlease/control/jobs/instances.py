@@ -25,7 +25,6 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import has_slices
 from wattlease.ledger.entries import JobStopped, JobStopping, RankFinished, ServersFreed
-from wattlease.ledger.job_book import DONE_RANKS_FROM_FORMAT
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobOwner
 from wattlease.model.leases import Phase, same_boot
@@ -108,8 +107,8 @@ class InstanceReconciler:
 
     def finished_early(self, server: int, token: int) -> None:
         """A checkpoint needs every rank, so the log cannot wait for one to learn of this."""
-        job, in_use = self.allocations.job_on(server), self.allocations.ledger.state.format
-        if job is None or job.token != token or in_use < DONE_RANKS_FROM_FORMAT:
+        job = self.allocations.job_on(server)
+        if job is None or job.token != token:
             return
         if (rank := job.servers.index(self.inventory.names[server])) not in job.done_ranks:
             change = RankFinished(job.number, token, rank)
@@ -224,7 +223,8 @@ class InstanceReconciler:
         if done.any():
             for head in parts.heads[parts.tally(done) == parts.size].tolist():
                 if ended := allocations.job_on(head):
-                    self.decisions.decide(ended.number, self.failures.finished(ended))
+                    done_now = JobStopping(ended.number, ended.token, "done", "done")
+                    self.decisions.decide(ended.number, done_now)
 
     def _end_failed(self, failed: Mask, now: LeaseTime) -> None:
         for job in {job.number: job for _, job in self._jobs_on(failed)}.values():

@@ -21,7 +21,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import JobStopping, TimeCounted, TimeLeft
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
-from wattlease.model.tasks import LIMIT_LEFT_FROM_FORMAT, LimitLeft
+from wattlease.model.tasks import LimitLeft
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -98,8 +98,7 @@ class TimeKeeper:
         self._end(heads[(self._left_s[heads] <= 0) & ~self.allocations.stopping[heads]])
         if now >= self._log_at:
             self._log(heads, free, now)
-        if self.allocations.ledger.state.format >= LIMIT_LEFT_FROM_FORMAT:
-            self._tell(heads[(snapshot.responsive & snapshot.current)[heads]], now)
+        self._tell(heads[(snapshot.responsive & snapshot.current)[heads]], now)
 
     def hear(self, head: int, kept: LimitLeft) -> None:
         """An earlier leader had counted more of the job's time than the log shows."""

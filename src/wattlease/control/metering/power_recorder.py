@@ -24,7 +24,6 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.entries import LoadsNoted
-from wattlease.ledger.loads import OVERHEAD_FROM_FORMAT
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
@@ -129,8 +128,6 @@ class PowerRecorder:
         if "loads" in self.decisions:
             return
         holds, rows = self.holds.unlogged(), self.loads.take_unlogged(now)
-        state, overhead = self.ledger.state, None
-        if state.format >= OVERHEAD_FROM_FORMAT:
-            overhead = self.site_meter.unlogged(state.loads.overhead, now)
+        overhead = self.site_meter.unlogged(self.ledger.state.loads.overhead, now)
         if holds or rows.jobs_w or rows.strays_w or overhead:
             self.decisions.decide("loads", LoadsNoted(holds, rows, overhead))

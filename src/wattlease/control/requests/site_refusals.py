@@ -5,9 +5,7 @@ from collections.abc import Iterable, Iterator
 from wattlease.control.arrays import Mask
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.scopes import WHOLE_SITE
-from wattlease.ledger.changed_terms import TERMS_FROM_FORMAT, outlives_slice_terms
 from wattlease.ledger.state import Ledger
-from wattlease.model.job_terms import JobTerms
 from wattlease.model.site import Site
 from wattlease.model.site_diff import SiteDiff, some
 
@@ -20,7 +18,7 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
 
 def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
     """Those that need no reading and no agenda."""
-    refusals = [*_stranded(diff, ledger), *_switched(diff), *_unrecorded(diff, ledger)]
+    refusals = [*_stranded(diff, ledger), *_switched(diff)]
     for title, hall in ledger.halls_promised():
         if hall not in diff.new.halls:
             refusals.append(f"{title} is for hall {hall!r}, which would go")
@@ -68,22 +66,6 @@ def _switched(diff: SiteDiff) -> Iterator[str]:
             f"it would move {some(names)} into or out of shadow mode: keep each in its rack, or "
             "first put the halls that it leaves and joins in one mode with `wattlease control`"
         )
-
-
-def _unrecorded(diff: SiteDiff, ledger: Ledger) -> Iterator[str]:
-    """An older format cannot say that a job began, or was measured, under other terms."""
-    if ledger.state.format >= TERMS_FROM_FORMAT:
-        return
-    old, new = JobTerms.at(diff.old), JobTerms.at(diff.new)
-    if old != new and (
-        names := [
-            job.id
-            for job in ledger.state.jobs.values()
-            if outlives_slice_terms(job, old, new)
-            or (job.stop and not job.over and new.voids_stop(job.spec.workload, old.stops))
-        ]
-    ):
-        yield f"the stops of {some(names)} rest on these settings: finish the upgrade first"
 
 
 class Refusals:

@@ -85,7 +85,7 @@ class Allocations(JobColumns):
     def stamp(self) -> AllocationStamp:
         ledger, state = self.ledger, self.ledger.state
         rest = self.version, state.maintenance, state.roll_call is None, bool(state.reserves)
-        return AllocationStamp((self.layout, ledger.stops_version, state.format), rest)
+        return AllocationStamp((self.layout, ledger.stops_version), rest)
 
     def parked_servers(self) -> int:
         """How many servers the jobs that are parked, or on their way anywhere, will need again."""

@@ -23,6 +23,7 @@ from wattlease.ledger.share_views import (
 from wattlease.ledger.shares import FleetBounded, FleetTied, ShareSet, ShareWithdrawn
 from wattlease.model import api, views
 from wattlease.model.api import MAX_NOTICE_S, ProblemError, Reply
+from wattlease.model.release import THIS
 from wattlease.model.shares import (
     HOLD_PREFIX,
     MAX_LIVE_HOLDS,
@@ -182,7 +183,7 @@ class ShareDesk:
 
     def _objection(self, request: api.SetShare, hold: api.EventRequest) -> ShareQuote | None:
         """What the site's operator has ruled out."""
-        share = self._state.fleet.share_for(request.id, request.version, self._state.format)
+        share = self._state.fleet.share_for(request.id, request.version, THIS.newest)
         if self._state.fleet.names is None or (share and share.withdrawn_by):
             return self._outlooks.nothing(WITHDRAWN)
         if (

@@ -19,9 +19,7 @@ class SimShipper:
         self.uploads = 0
         """Those under way."""
 
-    def upload(
-        self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...], exact: bool = True
-    ) -> "Upload":
+    def upload(self, key: ShardKey, token: int, folder: str, stores: tuple[str, ...]) -> "Upload":
         return Upload(self, key, token, self.files.read(folder), stores)
 
     def download(self, key: ShardKey, token: int, shard: Shard, folder: str) -> "Download":
