@@ -17,8 +17,6 @@ RELEASE_0_3 = "5d29478431af1dcb16803f9568231ed6a6c0edde"
 RELEASE_0_4 = "04854c51c4d8019c5772c49fb296d55bf14e24ba"
 RELEASE_0_5 = "7eb238915367a3b8dbbcdf85075a1c95c5e62ae4"
 RELEASE_0_6 = "427082b1396f008de75cd925fdb74eb92d95b1e7"
-BUILD_OF_0_5 = "644bef057fab65c93d25c2ba5adcb7cea2a63cf6"
-"""It calls itself 0.5.0 too, but lacks part of format 5."""
 NO_HISTORY = (
     "the upgrade from an earlier release was not tested: it needs git, and a clone with its history"
 )

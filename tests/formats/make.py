@@ -1,9 +1,9 @@
-"""Made the folder `0.5.0`. It runs only on that release, which is commit 7eb23891.
+"""Made the folder `0.6.0`. It runs only on that release, which is commit 427082b1.
 
-    RELEASE/.venv/bin/python -m tests.formats.make tests/formats/0.5.0
+    RELEASE/bin/python -m tests.formats.make tests/formats/0.6.0
 
-The JSON files in `expected` are that release's own reading of the log, the site file and its types.
-This file as that commit has it made `0.4.0`, and so on back to `0.1.0`.
+The JSON files in `expected` are that release's own reading of what it stored.
+This file as that commit has it made `0.5.0`, and so on back to `0.1.0`.
 """
 
 import json
@@ -19,11 +19,12 @@ from blake3 import blake3
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from tests.formats import layouts
 from tests.formats.plain import plain
 from wattlease import raft
 from wattlease.cli.setup import load_site
-from wattlease.control.copies.papers import JobPaper
+from wattlease.control.copies.papers import InventoryPaper, JobPaper
+from wattlease.daemons.arming_file import ArmingFile
+from wattlease.daemons.assignments import AssignmentFile
 from wattlease.fleet import entries as f
 from wattlease.fleet.ledger import FleetLedger
 from wattlease.fleet.state import FleetState, ShareHold, Stake
@@ -50,15 +51,26 @@ from wattlease.model.api import BoundFleet, EventRequest, JoinSite, Problem, Set
 from wattlease.model.calls import Call
 from wattlease.model.copies import Fence, Relocation
 from wattlease.model.failures import Blame, Failure
-from wattlease.model.jobs import ExitCheckpoint, JobSpec, Manifest, Shard, ShardKey, Tenants
+from wattlease.model.job_terms import SliceTerms
+from wattlease.model.jobs import (
+    ExitCheckpoint,
+    JobOwner,
+    JobSpec,
+    Manifest,
+    Shard,
+    ShardKey,
+    Tenants,
+)
 from wattlease.model.papers import LastHeard
 from wattlease.model.reserves import ReserveRequest
+from wattlease.model.roster import Assignment
 from wattlease.model.schedule_views import IntervalAnswer
 from wattlease.model.schedules import ScheduleInterval
 from wattlease.model.shares import SiteFacts
-from wattlease.model.standing import StandingLimitRequest
+from wattlease.model.standing import PlannedLimit, StandingLimitRequest
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import Start
+from wattlease.model.triggers import Arm, Arming, GoodTokens, KeptArming, Timer, Trigger
 from wattlease.model.views import Departures, Period
 from wattlease.persistence import backups, genesis, logdisk
 from wattlease.replication import access
@@ -89,6 +101,8 @@ SITE = """\
 name = "Tromsø"
 ramp_mw_per_s = "1MW/s"
 storage_gb_per_s = "2GB/s"
+slice_gap_mw = "2MW"
+slice_overshoot = "9%"
 inventory = "inventory.csv"
 servers = [{ names = "n[00-19]", type = "cpu", hall = "a", rack_size = 4 }]
 controllers = [{ name = "c0", address = "127.0.0.1:7400", api = "127.0.0.1:7443" }]
@@ -98,7 +112,7 @@ stores = [
     { name = "s1", address = "127.0.0.1:7421", hall = "b" },
     { name = "s2", address = "127.0.0.1:7422" },
 ]
-ratings = { cap_settle_s = "2s", meter_lag_s = "500ms", cap_fail_rate = "3%" }
+ratings = { cap_settle_s = "2s", meter_lag_s = "500ms", clock_error_s = "4ms" }
 timing = { lease_s = "4.6s" }
 store = { scrub_rest_s = "10min" }
 jobs = { cgroups = false }
@@ -118,7 +132,7 @@ swing = "3%"
 swing_period_s = "4s"
 slowdown = 0.5
 """
-INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-49],cpu,b,B-1,127.0.1.[1-30]\n"
+INVENTORY = "Name,Type,Hall,Rack,Host\nn[20-59],cpu,b,B-1,127.0.1.[1-40]\n"
 
 
 class History:
@@ -127,7 +141,7 @@ class History:
     def __init__(self, site):
         self._site = site
         self.ledger, self.records, self.at = Ledger(State()), [], NOON
-        self._servers = (f"n{number:02}" for number in range(50))
+        self._servers = (f"n{number:02}" for number in range(60))
 
     def log(self, change, actor="", call=None):
         self.records.append(encode(e.Record(FORMAT, self.at, actor, change, call)))
@@ -138,6 +152,7 @@ class History:
         self._add_access(name)
         self._add_jobs(name)
         self._add_sliced(name)
+        self._add_found(name)
         self._add_generations(name)
         self._add_amended(name)
         self._add_disputed(name)
@@ -158,7 +173,8 @@ class History:
         if self.ledger.state.inventory is None:
             self.log(e.InventoryChanged(0, packing.pack(self._site)))
         revision = self.ledger.revision + 1
-        packed = packing.pack(replace(self._site, storage_gb_per_s=2.0 + revision))
+        changed = replace(self._site, storage_gb_per_s=2.0 + revision, ramp_mw_per_s=1.0 + revision)
+        packed = packing.pack(changed)
         self.log(e.InventoryChanged(revision, packed, {"cpu": 950.0}, "storage"), "operator")
 
     def _add_access(self, name):
@@ -249,6 +265,8 @@ class History:
             self.log(standing.AdapterNamed(each, "dnp3"), "grid")
             limit = standing.TakenLimit(1, 25_000.0, now_s, now_s + 10, now_s + 10)
             self.log(standing.LimitTaken(each, limit, 30_000.0), "grid")
+            later = PlannedLimit(self.at.replace(year=2095), 0.024, self.at)
+            self.log(standing.LimitsPlanned(each, 1, (later,)), "grid")
             rows, watch = [LimitRow(now_s, now_s + 20, 20, 5e5)], standing.Watch(now_s + 20, 1, 2)
             self.log(standing.StandingWatched(each, now_s + 20, 3e4, rows, watch, [], False))
         self.at += timedelta(seconds=20)
@@ -286,9 +304,10 @@ class History:
 
     def _add_leaders_notes(self, name):
         now_s = self.at.timestamp()
-        spans = [loads.FreeSpan(now_s, 10.0, 30_000.0, 15_000.0)]
+        spans = [loads.FreeSpan(now_s, 10.0, 30_000.0, 15_000.0, 10.0, 20.0, 30.0)]
         rows = loads.LoadRows({"a": {1: 1100}}, {"a": 40})
-        self.log(e.LoadsNoted(loads.LoggedHolds({"a": spans}, spans), rows))
+        overhead = loads.LoggedOverhead(900.0, 800.0, 30_000.0, "a meter")
+        self.log(e.LoadsNoted(loads.LoggedHolds({"a": spans}, spans), rows, overhead))
         self.log(e.HourNoted(Hour(int(now_s // 3600), 600, 18_000_000, 29_000, 31_000)))
         self.log(e.CapsTimed({"cpu": CapSpeed(1.0, 2.0)}))
         self.log(e.ActedFor(f"{name}-booked", memory.Preparations([3], [("a", "cpu")])))
@@ -344,7 +363,8 @@ class History:
         spec = JobSpec("solver", ("solve",), least_run=0.1, longest_stall_s=1.5, time_limit_s=1e8)
         job = self._start(f"{name}-sliced", spec, phase_s=0.775)
         sample = StopSample(job.number, StopMeasure(0.1, 0.05, 0.2))
-        self.log(e.StopsMeasured({stop_kind("cpu", "solver", sliced=True): [sample]}))
+        samples = {stop_kind("cpu", "solver", sliced=True): [sample]}
+        self.log(e.StopsMeasured(samples, self.ledger.terms.stops))
         self.log(e.TimeCounted(40.0, [e.TimeLeft(job.number, job.token, 9e7, 30.0)]))
         job = self._start(f"{name}-given-up", API_JOB)
         self._save(job)
@@ -353,6 +373,17 @@ class History:
         self.log(e.JobStopped(job.number, job.token))
         blame = Blame("two jobs failed there", self.at.replace(year=2099), (job.number,))
         self.log(e.ServiceChanged(failure.servers[0], "faulty", blame))
+
+    def _add_found(self, name):
+        """Entries of a roll call. None is open, so they must only be read."""
+        state, spec = self.ledger.state, JobSpec("solver", ("solve",), servers=2)
+        number, token = state.last_job + 1, state.last_token + 1
+        servers, terms = (next(self._servers), next(self._servers)), SliceTerms.giving(spec, 0.6)
+        self.log(e.JobSubmitted(f"{name}-found", spec), "operator")
+        self.log(e.InstanceFound(number, f"{name}-found", spec, token, servers, 1.1, None, terms))
+        self.log(e.RankFinished(number, token, 1))
+        self.log(e.WentBack(number, token, "its last dump was torn"))
+        self.log(e.TokensCleared())
 
     def _submit(self, name, spec):
         self.log(e.JobSubmitted(name, spec), "operator")
@@ -411,10 +442,21 @@ def make_fleet(out):
     expect(out, "fleet", ledger.state)
 
 
-def make_store(out):
+def make_relay(out):
+    """A reserve that has fired, and a timer for a booked event."""
+    arm = Arm(7, 1, 49.7, None, [(0.0, 900.0)], 4000.0, 1.0, 30_000.0, 10.0, bytes(8), 0.1)
+    terms = [arm], [Timer(60.0, 120.0, -1, 1)], bytes([1, 0, 2, 0, 0, 0, 1, 0]), GoodTokens((3,), 1)
+    arming = Arming(0, 2, 5, b"a roster", 77, 10.0, *terms)
+    kept = KeptArming(arming, ["n00", "n01"], [0.0, 0.0], [Trigger(7, 1, 1.0, NOON.timestamp())])
+    ArmingFile(out / "relay")._write(kept)
+    expect(out, "arming", msgpack.decode((out / "relay/arming").read_bytes(), type=KeptArming))
+
+
+def make_store(out, site):
     with closing(ShardDisk(out / "store", CLUSTER, Log("s0"))) as disk:
         disk.save_fences([Fence(1, 1, 7), Fence(3, 3, 7)], [], 0)
         disk.save_papers({1: msgpack.encode(JobPaper("early-running", API_JOB, "operator"))})
+        disk.save_papers({0: msgpack.encode(InventoryPaper(0, 1, packing.pack(site)))})
         disk.save_testimony({1: LastHeard(2, False, 1, 7, False, 100.0)})
         disk.testimony_file.write()
         for job in (1, 3):
@@ -423,7 +465,7 @@ def make_store(out):
                 draft.publish(ShardKey(job, 7, 0), SHARD.digest)
 
 
-def make_agent(out):
+def make_agent(out, site):
     """The folder of a rank that is running, without the ids of this boot and its processes.
 
     Its links are absolute, so they are only listed.
@@ -431,7 +473,8 @@ def make_agent(out):
     spec = JobSpec("solver", ("/bin/sh", "-c", "echo step 1; exec sleep 60"), pause="freeze")
     with tempfile.TemporaryDirectory() as folder:
         runner = ProcessRunner(folder, "n00", JobSettings(cgroups=False))
-        runner.launch(Start(77, 5, 3, "sleeper", spec, 0, ("127.0.0.1",), number=7))
+        start = Start(77, 5, 3, "sleeper", spec, 0, ("127.0.0.1",), number=7, format=FORMAT)
+        runner.launch(replace(start, secret="test only", owner=JobOwner("operator", "early")))
         runner.save(8, hold=False)
         while not runner.log(3):
             time.sleep(0.05)
@@ -442,6 +485,7 @@ def make_agent(out):
     for record in (agent / "active/5", agent / "launched.ranks/5-3/private/record.json"):
         fields = json.loads(record.read_text().replace(folder, "FOLDER"))
         record.write_text(json.dumps(fields | of_this_boot))
+    AssignmentFile(agent).write(Assignment.of(site, 0))
     links = sorted(path for path in agent.rglob("*") if path.is_symlink())
     targets = {it.relative_to(agent): str(it.readlink().relative_to(folder)) for it in links}
     expect(out, "links", targets)
@@ -467,14 +511,11 @@ def expect(out, name, value):
 def main(out):
     (out / "expected").mkdir(parents=True)
     site = make_site(out)
-    structs = layouts.structs_in(layouts.ROOTS)
-    expect(out, "layouts", {name: layouts.layout(each) for name, each in structs.items()})
-    expect(out, "rows", layouts.ROWS)
-    expect(out, "checksums", layouts.checksums(site))
     make_log(out, site)
     make_fleet(out)
-    make_store(out)
-    make_agent(out)
+    make_relay(out)
+    make_store(out, site)
+    make_agent(out, site)
     make_keys(out, site)
 
 

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import tempfile
 import time
 from contextlib import closing
@@ -13,19 +14,20 @@ import psutil
 import pytest
 
 from tests.formats.installs import (
-    BUILD_OF_0_5,
     NO_HISTORY,
     RELEASE_0_1,
     RELEASE_0_2,
     RELEASE_0_3,
     RELEASE_0_4,
+    RELEASE_0_5,
+    RELEASE_0_6,
     Install,
     in_history,
 )
 from tests.formats.later import successor
-from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, RELAYS, STORES, Site
+from tests.formats.loopback import BUSY_W, CONTROLLERS, MIN_CAP_W, PATIENCE_S, RELAYS, STORES, Site
 from tests.runner.harness import eventually, job_python
-from wattlease.model.formats import format_of
+from wattlease.model.formats import OTHER_RELEASE, format_of
 from wattlease.model.release import THIS
 from wattlease.persistence import logdisk
 
@@ -33,6 +35,8 @@ pytestmark = pytest.mark.full
 
 LATER = successor(THIS)
 BASELINE_S = 12
+SLICES_S = 5
+"""Over two periods of the slices of 0.6.0."""
 
 
 @pytest.fixture
@@ -88,19 +92,19 @@ def fields_of(old, new):
 
 
 def is_same_or_later(saved, known, commit):
-    """From 0.4.0 to 0.5.0, one `job checkpoint` can make two. The second is not to be undone."""
+    """In 0.4.0, one `job checkpoint` can make two. The second is not to be undone."""
     is_later = saved["number"] == known["number"] + 1 and saved["progress_s"] > known["progress_s"]
-    is_later &= commit in (RELEASE_0_4, BUILD_OF_0_5) and saved["copies"] == known["copies"]
+    is_later &= commit == RELEASE_0_4 and saved["copies"] == known["copies"]
     return saved == known or is_later
 
 
 @pytest.mark.skipif(not in_history(RELEASE_0_1), reason=NO_HISTORY)
 @pytest.mark.parametrize(
     "commit",
-    [RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, BUILD_OF_0_5],
-    ids=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "early-0.5.0"],
+    [RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, RELEASE_0_6],
+    ids=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"],
 )
-def test_a_site_of_an_early_release_loses_nothing(folder, commit):
+def test_a_site_of_an_earlier_release_loses_nothing(folder, commit):
     install = Install(folder / "install").put_commit(commit)
     with closing(Site(folder, servers=3)) as site:
         set_up(site, install)
@@ -154,6 +158,59 @@ def test_a_site_of_an_early_release_loses_nothing(folder, commit):
 
         restore = "restore", "before", "--site=site.toml", "--keys=secrets/nodes/c0", "--state=new"
         assert "live jobs     2 of 2" in site.do(install, *restore, "--accept-loss")
+
+
+PAUSE = """
+import pathlib, sys
+from wattlease.runner.runner import ProcessRunner
+name = sys.argv[1]
+ProcessRunner(f"{name}/jobs", name, launched=pathlib.Path(f"{name}.watchdog.launched")).pause()
+"""
+
+
+def is_stopped_within(program, seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until and program.status() != psutil.STATUS_STOPPED:
+        time.sleep(0.01)
+    return time.monotonic() < until
+
+
+@pytest.mark.skipif(not in_history(RELEASE_0_6), reason=NO_HISTORY)
+def test_jobs_that_0_6_0_left_sliced_or_frozen_run_again_once_their_agents_are_upgraded(folder):
+    """Until then, the daemons of each release say that they have met the other."""
+    old, new = Install(folder / "old").put_commit(RELEASE_0_6), Install(folder / "new").put_this()
+    with closing(Site(folder, servers=2)) as site:
+        set_up(site, old)
+        programs = {}
+        for how in ("slice", "freeze"):
+            job = f"--id={how}", "--workload=w", f"--pause={how}", "sleep", "900"
+            site.do(old, "job", "submit", *job)
+            (server,) = site.until(f"jobs/{how}", running)["servers"]
+            keeper = psutil.Process(site.rank(server)["keeper"][0])
+            sleepers = eventually(
+                lambda it=keeper: [x for x in it.children() if x.name() == "sleep"]
+            )
+            programs[server] = sleepers[0]
+
+        site.stop(*CONTROLLERS, *RELAYS, "s0", "s1")
+        site.start(new, *CONTROLLERS, *RELAYS, "s0", "s1")
+        eventually(lambda: OTHER_RELEASE in site.log("relay", "r0"), PATIENCE_S)
+        refusal = "store s2 reads none of these formats"
+        eventually(
+            lambda: any(refusal in site.log("controller", x) for x in CONTROLLERS), PATIENCE_S
+        )
+        assert {*named(site.until("status"), release=None)} >= {"s2", *programs}
+
+        site.stop("s2", *programs)
+        for server, program in programs.items():
+            subprocess.run([old.python, "-c", PAUSE, server], cwd=folder, check=True)
+            assert is_stopped_within(program, PATIENCE_S)
+        site.start(new, "s2", *programs)
+        site.until("status", all_heard)
+        for how in ("slice", "freeze"):
+            assert site.until(f"jobs/{how}", running)["restarts"] == 0
+        for program in programs.values():
+            eventually(lambda it=program: not is_stopped_within(it, SLICES_S), PATIENCE_S)
 
 
 def releases(status):

@@ -1,9 +1,10 @@
-"""A job that an earlier release took, and that so has no check."""
+"""Jobs that an earlier release took. An unmodified program of that time has no check."""
 
 from msgspec.structs import replace
 
 from tests.runner.harness import eventually, exit_code, refusal
 from tests.runner.test_exit_mode import scripted
+from wattlease.job.mailbox import Mailbox
 from wattlease.model.jobs import Shard
 
 WAITING = "echo up; until [ -f stop ] || [ -f end ]; do sleep 0.02; done; ls"
@@ -32,3 +33,10 @@ def test_one_that_was_parked_resumes_from_its_checkpoint(yard):
     runner.restore_folder(start)
     runner.launch(start)
     assert (exit_code(runner), runner.log(1)) == (0, "resumed\n")
+
+
+def test_a_restarted_worker_takes_over_a_status_that_has_a_field_since_dropped(tmp_path):
+    mailbox = Mailbox(tmp_path)
+    mailbox.outbox.mkdir()
+    mailbox.status.write_text('{"saved": 3, "ended_when_told": false}')
+    assert mailbox.read_earlier_status().saved == 3

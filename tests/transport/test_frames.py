@@ -160,6 +160,13 @@ def test_ends_with_no_version_in_common_say_so():
         meet(*versioned((4, 5), (3,)))
 
 
+def test_a_listener_knows_why_a_dialler_of_another_release_hangs_up():
+    for offered, why in (((3,), None), ((2,), "other_version")):
+        dialler, listener = versioned(offered, (3,))
+        assert [*listener.feed(dialler.handshake_bytes())] == [] and listener.handshake_bytes()
+        assert getattr(listener.why_abandoned(), "kind", None) == why
+
+
 def test_nobody_in_between_can_force_a_lower_version():
     def strike_out(flight):
         return flight.replace(b"wattlease/4", b"wattlease/0")

@@ -52,7 +52,7 @@ def describe(backup: "Backup") -> str:
     lines = [
         f"  cluster       {backup.cluster_id}",
         f"  last entry    term {term}, index {index}",
-        f"  format        {ledger.format}",
+        f"  format        {backups.format_in(stored)}",
         f"  members       {', '.join(member.name for member in stored.members)}",
         f"  open events   {open_events} of {len(ledger.events)}",
         f"  live jobs     {live_jobs} of {len(ledger.jobs)}",

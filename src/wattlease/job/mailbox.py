@@ -4,7 +4,7 @@ import json
 import os
 import sys
 from contextlib import suppress
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 from typing import Literal
 
@@ -108,7 +108,8 @@ class Mailbox:
     def read_earlier_status(self) -> RankStatus:
         """What of another process's status still holds for one that takes its place."""
         with suppress(OSError, ValueError, TypeError):
-            was = RankStatus(**json.loads(self.status.read_bytes()))
+            said = json.loads(self.status.read_bytes())  # Perhaps by another release's library.
+            was = RankStatus(**{x.name: said[x.name] for x in fields(RankStatus) if x.name in said})
             left = max(was.saved, was.failed)
             return replace(was, waiting=False, held=0, progress_s=-1.0, left=left)
         return RankStatus()

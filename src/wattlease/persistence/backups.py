@@ -14,7 +14,7 @@ from wattlease.ledger import state
 from wattlease.ledger.entries import Record
 from wattlease.ledger.records import State
 from wattlease.ledger.restoring import doubt_servers, forget_ended_holds, keep_checkpoints
-from wattlease.model.formats import ProductRelease
+from wattlease.model.formats import ProductRelease, format_of
 from wattlease.model.release import THIS
 from wattlease.model.views import AuditLine
 from wattlease.persistence import genesis, logdisk
@@ -145,6 +145,12 @@ def refound(
     forget_ended_holds(ledger, taken_at, now)
     ledger.audit.append(AuditLine(now, actor, action, _origin(backup, ledger.history)))
     return raft.refound(backup.stored, founder, release.encode(ledger), ledger.history, term)
+
+
+def format_in(stored: raft.Stored) -> int:
+    """A release must read this format in order to open the log."""
+    logged = [entry.data for entry in stored.entries if entry.data]
+    return max(map(format_of, [stored.snapshot.data, *logged]))
 
 
 def _last_logged_at(stored: raft.Stored, ledger: State, release: ProductRelease) -> datetime | None:

@@ -68,7 +68,7 @@ class Session:
         self._versions = {b"wattlease/%d" % each: each for each in sorted(versions, reverse=True)}
         self._tunnel: Tunnel | None = None
         self._hello = b""
-        self._handshake_size = 0
+        self._handshake_size, self._answered = 0, False
         self._parts: list[bytes] = []
         self._missing, self._in_body = _LENGTH.size, False
 
@@ -83,8 +83,15 @@ class Session:
         dead peer never get that far.
         """
         if self._tunnel is not None:
-            return self._tunnel.take_outgoing()
+            outgoing = self._tunnel.take_outgoing()
+            self._answered |= bool(outgoing)
+            return outgoing
         return b"" if self.peer is None else self._dial(self.peer)
+
+    def why_abandoned(self) -> LinkError | None:
+        """A dialler that is offered no format in common hangs up before the handshake ends."""
+        offered_none = self._tunnel is not None and self._answered and not self._tunnel.protocol
+        return self._other_version() if offered_none else None
 
     def seal(self, body: bytes) -> bytes:
         if self._tunnel is None or not self.proven:
@@ -160,12 +167,14 @@ class Session:
             return False
         self.version = self._versions.get(tunnel.protocol, 0)
         if not self.version:
-            ours = ", ".join(map(str, self._versions.values()))
-            who = " ".join(self.peer or ())
-            detail = f"{who} reads none of these formats: {ours}. {OTHER_RELEASE}"
-            raise LinkError("other_version", detail)
+            raise self._other_version()
         tunnel.write(_LENGTH.pack(0))
         return True
+
+    def _other_version(self) -> LinkError:
+        who, ours = " ".join(self.peer or ()), ", ".join(map(str, self._versions.values()))
+        detail = f"{who} reads none of these formats: {ours}. {OTHER_RELEASE}"
+        return LinkError("other_version", detail)
 
     def _read_frame(self, tunnel: Tunnel) -> bytes | None:
         """Read a length and then a body, as far as the bytes go."""

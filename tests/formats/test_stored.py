@@ -15,8 +15,11 @@ from msgspec.structs import replace
 from tests.daemons.rig import keyrings, on_loop, small_site, until
 from tests.formats.plain import differences, plain
 from wattlease import raft
+from wattlease.cli.backup import describe
 from wattlease.cli.setup import load_site
-from wattlease.control.copies.papers import JobPaper
+from wattlease.control.copies.papers import InventoryPaper, JobPaper
+from wattlease.daemons.arming_file import ArmingFile
+from wattlease.daemons.assignments import AssignmentFile
 from wattlease.daemons.controller import ControllerDaemon as Controller
 from wattlease.fleet.entries import FleetRecord
 from wattlease.fleet.ledger import FleetLedger
@@ -24,17 +27,16 @@ from wattlease.fleet.state import FleetState
 from wattlease.ledger.amending import refusal_of
 from wattlease.ledger.loads import LoggedLoads
 from wattlease.ledger.state import decode, encode
-from wattlease.model import api
+from wattlease.model import api, packing
 from wattlease.model.copies import Fence
 from wattlease.model.failures import KEPT_FOR
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
 from wattlease.model.jobs import ShardKey
-from wattlease.model.papers import LastHeard
+from wattlease.model.papers import INVENTORY, LastHeard
 from wattlease.model.release import THIS
 from wattlease.persistence import backups, genesis
 from wattlease.persistence.logdisk import LogDisk
 from wattlease.runner import procfs
-from wattlease.runner.folders import Launch
 from wattlease.runner.runner import ProcessRunner
 from wattlease.security.keys import ClusterKey, load_node_keys
 from wattlease.security.profile import Profile
@@ -44,7 +46,7 @@ from wattlease.shards.disk import ShardDisk
 from wattlease.system.logs import Log
 from wattlease_lab.driver.shard_survey import holds_intact
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
 ROUNDS = ("early", "late")
 
 
@@ -83,6 +85,7 @@ def test_the_backup_restores(old):
     backup, now = backups.load(old / "backup"), datetime.now(UTC)
     stored = backups.refound(backup, raft.Member("c0", "127.0.0.1:1"), now)
     assert backup.cluster_id == "test-only"
+    assert f"format        {ledger_of(old)['format']}\n" in describe(backup)
     whole, restored = backups.replay(backup.stored), decode(stored.snapshot.data)
     assert lost_from(old, whole) == []
     # Written out, so that a restore which forgets anything more is caught.
@@ -131,7 +134,7 @@ async def test_a_controller_leads_from_the_log_and_gives_the_same_answers(old):
         assert [job["id"] for job in jobs] == [job["id"] for job in ledger_of(old)["jobs"].values()]
 
 
-@pytest.mark.parametrize("old", ["0.5.0"], indirect=True)
+@pytest.mark.parametrize("old", RELEASES[4:], indirect=True)
 def test_a_fleets_log_and_the_next_snapshot_of_it(old):
     snapshot, *entries = msgspec.msgpack.decode((old / "fleet").read_bytes())
     ledger = FleetLedger(THIS.decode(snapshot, FleetState))
@@ -171,8 +174,10 @@ def test_an_agent_adopts_the_rank_in_its_folder(old):
         rank = runner.scan()
     assert (rank.token, rank.job, rank.pausable, rank.exit_code) == (5, 3, True, None)
     assert runner.log(3) == "step 1\n"
-    launch = msgspec.json.decode((rank_folder / "private/launch.json").read_bytes(), type=Launch)
-    assert (launch.start.job_id, launch.start.number) == ("sleeper", 7)
+    start, stored = runner.launched_by(), (rank_folder / "private/launch.json").read_text()
+    assert (start.job_id, start.number, start.spec.pause) == ("sleeper", 7, "freeze")
+    if "test only" in stored:  # The last fields of a `Start` have kept their places.
+        assert (start.secret, start.owner.team, start.done) == ("test only", "early", False)
 
 
 def test_old_keys_pair_with_newly_issued_ones(old):
@@ -194,7 +199,7 @@ def test_tokens_and_profiles(old):
     assert tokens.changes("c0").first == {hashed(secret): Identity("utility", "grid")}
 
 
-@pytest.mark.parametrize("old", ["0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("old", RELEASES[3:], indirect=True)
 def test_a_stores_papers_and_testimony(old):
     with closing(ShardDisk(old / "store", "test-only", Log("s0"))) as disk:
         paper = msgspec.msgpack.decode(disk.papers()[1], type=JobPaper)
@@ -202,9 +207,26 @@ def test_a_stores_papers_and_testimony(old):
     assert list(differences(ledger_of(old)["jobs"]["1"]["spec"], plain(paper.spec))) == []
 
 
-@pytest.mark.parametrize("old", ["0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("old", RELEASES[3:], indirect=True)
 def test_an_amendment_that_was_refused_before_the_upgrade_keeps_its_answer(old):
     events = backups.replay(backups.load(old / "backup").stored).events
     for name in (f"{each}-disputed" for each in ROUNDS):
         repeat = api.AmendEvent(name, 2, drop_mw=1, attempt="last")
         assert refusal_of(repeat, events[name]) == (12_000.0, "the lowest caps")
+
+
+@pytest.mark.parametrize("old", RELEASES[5:], indirect=True)
+def test_a_relays_kept_arming(old):
+    expected = json.loads((old / "expected" / "arming.json").read_bytes())
+    del expected["arming"]["stamp"]  # Reading turns it from the calendar to this machine's clock.
+    assert list(differences(expected, plain(ArmingFile(old / "relay").read()))) == []
+
+
+@pytest.mark.parametrize("old", RELEASES[5:], indirect=True)
+def test_the_inventory_as_a_store_and_an_agent_keep_it(old):
+    site = load_site(old / "site.toml")
+    with closing(ShardDisk(old / "store", "test-only", Log("s0"))) as disk:
+        paper = msgspec.msgpack.decode(disk.papers()[INVENTORY], type=InventoryPaper)
+    assert packing.unpack(paper.packed, site).digest == site.digest
+    kept = AssignmentFile(old / "agent").read()
+    assert (kept.kind, kept.ratings) == (site.server_types[0], site.ratings)
