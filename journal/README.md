@@ -11,6 +11,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [ranks-with-no-state](ranks-with-no-state.md): telling a worker from a rank that has yet to save.
 - [footprints](footprints.md): when each commitment holds the site down, and how far, worked out once for all who ask.
 - [format-6](format-6.md): what pins format 5, and how format 4 is read now that no daemon runs in it.
+- [format-7](format-7.md): why all daemons are upgraded together, and how bookings are checked before that.
 - [cost-of-the-worst-fixes](cost-of-the-worst-fixes.md): the leader's time before and after, plans that passed by chance, and what testers made of the fixes.
 - [calls](calls.md): every change is decided once, and late copies expire.
 - [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).

@@ -66,7 +66,7 @@ feature, and its row says why. The sorting was by reading, and by the tests that
 
 One promise stood in two forms: an offer held for 1 s on one page, and for 2 s on another. The stronger was kept. A test then showed that a job's start broke it after 1 s, and [that was mended](bugs/offer-lived-one-second.md).
 
-Some answers are more cautious than they were, which is a cost and no weaker promise. [The changelog](../CHANGELOG.md#what-the-fixes-cost) lists those.
+Some answers are more cautious than they were, which is a cost and no weaker promise. The changelog, as `427082b1` has it, lists those.
 
 ## Open bugs that were looked at, and left
 

@@ -1,0 +1,32 @@
+# Format 7 runs beside nothing
+
+## The problem
+
+Up to 0.6.0, each release could run beside the one before. That took a codec which cut every message down to a listed layout (`model/older_format.py`, `older_types.py`, `lean.py` and `format_5.json`, 572 lines),
+and 12 switches by which the format in use decided behaviour, in the leader, the runner, both schedulers' adapters and the command line.
+
+This release changes what an order means. It was a cap and a pause, and it is now a number of watts. A leader of 0.6.0 promises on slices that a new agent no longer makes,
+and a new leader would count on throttles that an old agent lacks. No codec can translate that.
+
+## The options
+
+Only the last was built.
+
+| option | cost |
+| --- | --- |
+| Keep a rolling upgrade | The leader keeps its slices and measured stops until the format is raised, which is the code that this release exists to delete |
+| Roll, but promise only caps meanwhile | Each lease and report has two meanings, and standing bookings are uncovered for as long as the roll lasts |
+| All daemons together | The site takes no request for the minutes of the upgrade. No job stops |
+
+`36a0af94` is the last commit with the codec, and `da7a4f65` the last with the switches. The leader's raising of the format stays, with its tests against a made-up later release, since the next format may well be a small step.
+
+## What stays of the old formats
+
+The ledger still has constants named `*_FROM_FORMAT`. None asks which format is in use. Each says from which format an *entry* is applied by today's rule, so that an old log builds the ledger that it built before.
+One rule did ask the state (`takes_firing`). A snapshot now becomes format 7 as it is read, so that rule would have been applied to entries of format 5. It now asks the entry.
+
+## What went wrong
+
+- **Only the dialler knew of a mismatch.** A TLS client that is offered no protocol in common hangs up before the server's handshake ends. Stores dial controllers, so a new controller logged nothing about an old store. The test on real daemons found it. The listener now remembers that it offered none.
+- **A dropped field in a job's status.** The job library read an earlier worker's status with `RankStatus(**json)`, and took any unknown key for no status at all. Dropping `ended_when_told` would have made a restarted worker forget its last save. It now ignores unknown keys.
+- **Some messages are stored.** `Start` is in each rank's launch file, as a list, and the runner reads a file that it cannot decode as no file. So a dropped field would fail silently. The fixture of 0.6.0 checks its last fields.
