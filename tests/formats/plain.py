@@ -2,6 +2,12 @@
 
 import msgspec
 
+RETIRED = {
+    *("slice_gap_mw", "slice_overshoot"),
+    *("phase_s", "slice_terms", "stop", "stops", "last_sampled", "last_unsliced", "blur_w"),
+}
+"""Fields that served slices and measured stops, up to format 6."""
+
 
 def plain(value):
     if isinstance(value, msgspec.Struct):
@@ -14,9 +20,9 @@ def plain(value):
 
 
 def differences(old, new, place=""):
-    """Where `new` lacks or changes something of `old`. It may have more fields."""
+    """Where `new` lacks or changes something of `old` that is not retired. It may have more."""
     if isinstance(old, dict) and isinstance(new, dict):
-        for key in old:
+        for key in (key for key in old if key in new or key not in RETIRED):
             yield from differences(old[key], new.get(key, "(absent)"), f"{place}/{key}")
     elif isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         for index, pair in enumerate(zip(old, new, strict=True)):

@@ -53,7 +53,6 @@ def command(
     from wattlease.config import quantities
     from wattlease.config.contract_file import read_contract, zone_or_offset
     from wattlease.devices import settings
-    from wattlease.model import slice_gaps
     from wattlease.sizing.page import PLAN_PARTS
     from wattlease.sizing.study import Study
 
@@ -74,7 +73,7 @@ def command(
             plan = study.plan(replace(history, span_s=span_s), every_s, workers, progress)
         for name, render in PLAN_PARTS.items():
             (out / name).write_bytes(render(plan).encode())
-    for note in (*plan.notes, *slice_gaps.warnings(site)):
+    for note in plan.notes:
         warn(f"warning: {note}")
     show(plan, output, _render)
     warn(f"Wrote {', '.join(PLAN_PARTS)} in {out}.")

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.terminal import Exit, fail
+from wattlease.cli.terminal import Exit, fail, warn
 
 if TYPE_CHECKING:
     from wattlease.model.site import Site
@@ -63,4 +63,4 @@ def load_site(path: Path) -> "Site":
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
     }
     with explaining_errors():
-        return sitefile.load(path, checks)
+        return sitefile.load(path, checks, lambda text: warn(f"warning: {text}"))

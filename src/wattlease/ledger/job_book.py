@@ -152,8 +152,8 @@ class JobBook:
                 job.submitted_by, job.team = found.owner.submitted_by, found.owner.team
             self._add(job)
         state.last_token = max(state.last_token, found.token)
-        self._occupy(job, found.token, found.servers, (), found.phase_s, record)
-        job.note, job.slice_terms = "", found.slice_terms
+        self._occupy(job, found.token, found.servers, (), record)
+        job.note = ""
         job.done_ranks = tuple(sorted({*job.done_ranks, *found.done_ranks}))
         if found.is_never_told:
             job.rehearsal = "failed"
@@ -331,7 +331,7 @@ class JobBook:
         if state.awaits_roll_call(job) or not self._can_place(job, placed.servers):
             return False
         state.last_token += 1
-        self._occupy(job, state.last_token, placed.servers, placed.sessions, placed.phase_s, record)
+        self._occupy(job, state.last_token, placed.servers, placed.sessions, record)
         job.secret = placed.secret
         return True
 
@@ -346,11 +346,10 @@ class JobBook:
         token: int,
         servers: tuple[str, ...],
         sessions: tuple[int, ...],
-        phase_s: float,
         record: entries.Record,
     ) -> None:
-        job.saves_fail, job.slice_terms = False, None
-        job.token, job.servers, job.sessions, job.phase_s = token, servers, sessions, phase_s
+        job.saves_fail = False
+        job.token, job.servers, job.sessions = token, servers, sessions
         job.checkpoint_at, job.started_at, job.hall, job.lent_s = record.at, record.at, None, 0.0
         job.left_s, job.left_at_s = job.spec.time_limit_s, None
         self.job_on.update(dict.fromkeys(job.servers, job))

@@ -22,8 +22,8 @@ class FreeSpan(Struct, frozen=True, array_like=True, gc=False):
     under_w: float = 0.0
     over_w: float = 0.0
     """With `under_w`: how far from `power_w` the truth may have been, with servers unread."""
-    blur_w: float = 0.0
-    """From format 6: how much further either way, with servers sliced to measure their stops."""
+    unused: float = 0.0
+    """Format 6 stored another doubt here."""
 
 
 class LoggedHolds(Struct, frozen=True):

@@ -6,7 +6,6 @@ from typing import Any
 
 import msgspec
 
-from wattlease.model.slice_gaps import ANY_GAP
 from wattlease_lab.promised import SILENT_SHARE
 from wattlease_lab.scenario import troubles
 from wattlease_lab.scenario.placement import spread
@@ -39,7 +38,6 @@ _CPU: dict[str, Any] = {"idle_w": 300.0, "min_cap_w": 930.0, "peak_w": 1500.0, "
 
 def random_scenario_toml(seed: int) -> str:
     tables = msgspec.to_builtins(random_scenario(seed))
-    tables["site"]["slice_gap_mw"] = ANY_GAP
     return msgspec.toml.encode(_without_none(tables)).decode()
 
 

@@ -56,10 +56,9 @@ def scenario_like(site: Site, servers: int | None = None) -> Scenario:
         storage_gb_per_s=site.storage_gb_per_s * scale,
         smooth=site.smooth,
         ramp_mw_per_min=site.ramp_mw_per_min and site.ramp_mw_per_min * scale,
-        slice_gap_mw=site.slice_gap_mw and site.slice_gap_mw * scale,
     )
     jobs = tuple(job for kind in kinds.values() for job in _jobs(kind, workloads, layout.halls))
-    physics = PhysicsSettings(**asdict(site.ratings), slice_overshoot=site.slice_overshoot)
+    physics = PhysicsSettings(**asdict(site.ratings))
     hardware = (*kinds.values(),), layout, physics
     scenario = Scenario(site.name, 1, DURATION_S, *hardware, workloads, jobs, (WHOLE_OFFER,))
     check(scenario)

@@ -258,7 +258,7 @@ class RollCaller:
         elif spec and (whole or no_more_ranks) and not self.allocations.asleep[servers].any():
             names = tuple(self._inventory.names[server] for server in servers)
             done = tuple(rank for rank in sorted(ranks) if self._described[ranks[rank]].done)
-            place = reply.token, names, 0.0, reply.owner, None
+            place = reply.token, names, reply.owner
             began = done, reply.began_with, reply.rehearsal == "failed"
             self.decisions.decide(
                 reply.job, entries.InstanceFound(reply.job, reply.job_id, spec, *place, *began)

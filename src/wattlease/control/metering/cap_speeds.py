@@ -12,7 +12,7 @@ from wattlease.control.metering.quick_caps import EARLY, FallReadings, QuickCaps
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import CapsTimed
-from wattlease.ledger.stops import CapSpeed
+from wattlease.ledger.speeds import CapSpeed
 from wattlease.model.leases import Phase
 
 LEAST_FALL, MOVED = 0.12, 0.04

@@ -14,7 +14,7 @@ from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import ThrottlesTimed
-from wattlease.ledger.stops import ThrottleSpeed
+from wattlease.ledger.speeds import ThrottleSpeed
 
 LEAST_SAMPLES = 6
 OUTLIERS = 0.03

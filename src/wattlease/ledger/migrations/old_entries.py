@@ -1,4 +1,4 @@
-"""Entries of formats 1 to 4, given the effect that they had in the release that logged them.
+"""Entries of formats 1 to 3, given the effect that they had in the release that logged them.
 
 Each is applied by today's rules, and corrected where those differ. This must never change.
 """
@@ -13,9 +13,10 @@ from wattlease.ledger.job_book import JobBook
 from wattlease.ledger.migrations.verdicts import Format2Judge
 from wattlease.ledger.records import EventRecord, JobRecord, State
 from wattlease.model.formats import FIRST_ROLLING_FORMAT
+from wattlease.model.packing import Contents
 from wattlease.replication.audit import Audit
 
-LAST_CORRECTED_FORMAT = 4
+LAST_CORRECTED_FORMAT = 3
 """Where a rule has changed since, the ledger itself looks at the entry's format."""
 MAX_FAILURES = 3
 """Before format 3 the ledger itself failed a job, at this many. Now the leader decides."""
@@ -24,8 +25,6 @@ MAX_FAILURES = 3
 def migrate_snapshot(state: State) -> None:
     if state.format == 1:  # It has no such list.
         state.finished_jobs = [job.number for job in state.jobs.values() if job.over]
-    if state.format <= LAST_CORRECTED_FORMAT:
-        state.last_sampled = state.last_job
     state.format = FIRST_ROLLING_FORMAT
 
 
@@ -38,11 +37,6 @@ class OldEntries:
 
     def apply(self, record: entries.Record) -> list[JobRecord]:
         """Returns the jobs that it changed."""
-        changed = self._apply_today(record) if record.format == 4 else self._before_format_4(record)
-        self._state.last_sampled = self._state.last_job
-        return changed
-
-    def _before_format_4(self, record: entries.Record) -> list[JobRecord]:
         change = record.change
         if isinstance(change, entries.EventAmended) and change.start <= record.at:
             return self._amend_begun_event(change, record)
@@ -104,6 +98,11 @@ class OldEntries:
             case entries.JobCancelled() if job := self._state.jobs.get(change.job):
                 if (job.state, job.then) == ("stopping", "cancelled"):
                     self._jobs.advance(job.number, record)
+
+
+def kept_its_timings(record: entries.Record, old: Contents, new: Contents) -> bool:
+    """Whether this change of the meters' rated lag left the caps' timings as they were."""
+    return record.format < 6 or (record.format == 6 and old.workloads.isdisjoint(new.workloads))
 
 
 def judge_as_format_2(event: EventRecord | None, watched: entries.EventWatched) -> None:

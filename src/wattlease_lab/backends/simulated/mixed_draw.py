@@ -9,7 +9,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from wattlease.model.site import SLICE_OVERSHOOT
 from wattlease_lab.backends.simulated import contract_draw, draw, reserve_draw, standing_draw
 from wattlease_lab.backends.simulated.plan import Order, OrderKind, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.reserve_draw import BOOKED_S
@@ -32,7 +31,6 @@ def draw_mixed(seed: int) -> SimPlan:
     scenario = replace(
         scenario,
         site=replace(scenario.site, rack_size=rng.choice((2, 4, 8))),
-        physics=replace(scenario.physics, slice_overshoot=SLICE_OVERSHOOT),
     )
     plan = replace(plan, scenario=scenario, standard="wild" if wild else "budget")
     first = scenario.events[0]
