@@ -25,6 +25,28 @@ Only the last was built.
 The ledger still has constants named `*_FROM_FORMAT`. None asks which format is in use. Each says from which format an *entry* is applied by today's rule, so that an old log builds the ledger that it built before.
 One rule did ask the state (`takes_firing`). A snapshot now becomes format 7 as it is read, so that rule would have been applied to entries of format 5. It now asks the entry.
 
+## Old settings
+
+`slice_gap_mw` and `slice_overshoot` get a warning, and no error. An error would have stopped every agent and guard whose file has the line, at the one moment when all of them restart.
+
+## Checking bookings before the upgrade
+
+`wattlease check --backup` builds the agenda that a new leader would have, from the backup's ledger and the declared draws, and names what status would call at risk.
+Asking admission again for each booking was the other way. It was not built: admission keeps slack for offers and refuses short notice, so it would name bookings that a leader would keep.
+
+To test it, a simulated leader of 0.6.0 took its deepest event, reserve and standing limit on 100 GPU servers, each with a deadline of 10 s. The check then read its ledger, and a simulated leader of this release was asked for the same terms. Each is one run.
+
+| jobs | booking | 0.6.0 took | this release's leader takes | the check, with throttles | with caps alone |
+| --- | --- | --- | --- | --- | --- |
+| only capped | reserve | 130 kW | 130 | kept | kept |
+| | standing floor | 474 | 474 | kept | kept |
+| sliced | reserve | 372 | 384 | kept | 235 short |
+| | standing floor | 234 | 221 | kept | 239 too low |
+| frozen | reserve | 469 | 435 | 28 short | 332 short |
+| | standing floor | 138 | 171 | 32 too low | 335 too low |
+
+The three events were kept by both, since an hour's notice lets jobs be parked. So the check and the leader agreed on all nine, and it is sites whose jobs may be frozen that must ease their bookings.
+
 ## What went wrong
 
 - **Only the dialler knew of a mismatch.** A TLS client that is offered no protocol in common hangs up before the server's handshake ends. Stores dial controllers, so a new controller logged nothing about an old store. The test on real daemons found it. The listener now remembers that it offered none.

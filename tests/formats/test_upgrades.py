@@ -126,6 +126,7 @@ def test_a_site_of_an_earlier_release_loses_nothing(folder, commit):
         jobs = {name: site.until(f"jobs/{name}") for name in jobs}
         site.stop(*CONTROLLERS, *RELAYS, *STORES)
         install.put_this()
+        assert "can keep 1 if" in site.do(install, "check", "site.toml", "--backup=before")
         site.stop(*site.bmcs)
         site.start(install, *site.bmcs)
         site.start(install, *STORES, *RELAYS, *CONTROLLERS)

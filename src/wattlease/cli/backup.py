@@ -11,6 +11,7 @@ from wattlease.cli.setup import explaining_errors
 from wattlease.cli.terminal import plain
 
 if TYPE_CHECKING:
+    from wattlease.ledger.records import State
     from wattlease.persistence.backups import Backup
 
 LogOption = Annotated[Path, typer.Option("--state", help="The controller's data folder.")]
@@ -34,18 +35,24 @@ def command(
     print(plain(f"Wrote {file}.\n{contents}", keep="\n"))
 
 
-def describe(backup: "Backup") -> str:
-    """Enough to tell which of several logs is the newest."""
+def ledger_in(backup: "Backup") -> "State":
     from msgspec import ValidationError
 
     from wattlease.persistence import backups
 
     try:
-        stored, ledger = backup.stored, backups.replay(backup.stored)
+        return backups.replay(backup.stored)
     except ValidationError as error:
         raise ValueError(
             f"this is not a site's log, and a fleet has no backups ({error})"
         ) from error
+
+
+def describe(backup: "Backup") -> str:
+    """Enough to tell which of several logs is the newest."""
+    from wattlease.persistence import backups
+
+    stored, ledger = backup.stored, ledger_in(backup)
     term, index = stored.position
     open_events = sum(not event.closed for event in ledger.events.values())
     live_jobs = sum(not job.finished for job in ledger.jobs.values())

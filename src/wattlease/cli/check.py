@@ -1,13 +1,14 @@
 """`wattlease check`."""
 
 from collections import Counter
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.setup import SiteArgument, load_site
+from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
 from wattlease.cli.swing_text import fall
-from wattlease.cli.terminal import Format, console, facts, print_json, table, warn
+from wattlease.cli.terminal import Exit, Format, console, facts, print_json, show, table, warn
 
 if TYPE_CHECKING:
     from wattlease.model.site import Site
@@ -17,8 +18,12 @@ if TYPE_CHECKING:
 def command(
     site_file: SiteArgument,
     output: Annotated[
-        Format, typer.Option("--format", help="json is the whole site.")
+        Format, typer.Option("--format", help="json is the whole site, or every booking.")
     ] = Format.TEXT,
+    backup: Annotated[
+        Path | None,
+        typer.Option(help="Instead, name the bookings in this backup that could not be kept."),
+    ] = None,
 ) -> None:
     """Check a site file and its inventory, and show what they describe."""
     from wattlease.model.site_rules import warnings
@@ -26,10 +31,29 @@ def command(
     site = load_site(site_file)
     for warning in warnings(site):
         warn(f"warning: {warning}")
-    if output is Format.JSON:
+    if backup is not None:
+        _review_bookings(site, backup, output)
+    elif output is Format.JSON:
         print_json(site, indent=2)
     else:
         _describe(site)
+
+
+def _review_bookings(site: "Site", file: Path, output: Format) -> None:
+    from wattlease.cli.backup import ledger_in
+    from wattlease.cli.bookings_text import render
+    from wattlease.devices import settings
+    from wattlease.persistence import backups
+    from wattlease.sizing.bookings import review
+
+    with explaining_errors():
+        backup, has_switches = backups.load(file), settings.read(site.sections).redfish is not None
+        found = review(ledger_in(backup), backup.taken_at, site, has_switches)
+    for note in found.notes:
+        warn(f"warning: {note}")
+    show(found, output, render)
+    if any(each.with_throttles for each in found.bookings):
+        raise typer.Exit(Exit.REFUSED)
 
 
 def _fall_from_peak(site: "Site") -> "LeaderlessFall":

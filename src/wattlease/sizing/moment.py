@@ -5,6 +5,7 @@ planner the cost. This only supplies the reports, as from servers that draw what
 """
 
 from collections import defaultdict
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -17,6 +18,7 @@ from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import sure_gb_per_s
 from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.load import Arrival
 from wattlease.control.power.parking import Rates
 from wattlease.control.power.rehearsal import once_measured
 from wattlease.control.ramp.book import RampBook
@@ -47,9 +49,14 @@ to 1% less for that: see journal/what-to-sell.md."""
 class DeclaredReports:
     """A site in which every server answers, and draws what its job's workload declares."""
 
-    def __init__(self, allocations: Allocations) -> None:
+    def __init__(
+        self, allocations: Allocations, measured: Measurements | None = None, offset_s: float = 0.0
+    ) -> None:
+        """`offset_s` is the calendar, less the leader's clock."""
         self._allocations, inventory = allocations, allocations.inventory
-        self._known = Knowledge.none(allocations, 0.0, 0.0)
+        self._measured = measured or Measurements(inventory, 0.0, None, 0.0)
+        self._offset_s = offset_s
+        self._known = Knowledge.none(allocations, 0.0, offset_s)
         self._book = RampBook(inventory.site, 0.0)
         self._scheduler = SchedulerReport.of(inventory, (), NOW)
         self._table = table = ServerTable(inventory, term=1, now=0.0)
@@ -59,12 +66,12 @@ class DeclaredReports:
             table.readings[name][:] = value
         table.readings["cap_w"][:] = inventory.peak_w
 
-    def agenda(self) -> Agenda:
+    def agenda(self, returning: Callable[[], Sequence[Arrival]] = tuple) -> Agenda:
         """With nothing promised, and no throttle measured."""
         view, site = self._view(), self._allocations.inventory.site
         pace_w_per_s = self._book.sure_w_per_s(free_swings(view, 0.0))
         rates = Rates(sure_gb_per_s(site, len(site.stores)), pace_w_per_s)
-        return Agenda(FloorCache(view, rates, lambda _: (), lambda: ()), (), (), 0.0)
+        return Agenda(FloorCache(view, rates, lambda _: (), returning), (), (), 0.0)
 
     def _view(self) -> SiteSnapshot:
         allocations, table, profiles = self._allocations, self._table, self._known.profiles
@@ -75,8 +82,7 @@ class DeclaredReports:
         readings["token"][:], readings["phase"][:] = allocations.token, busy * leases.Phase.RUNNING
         readings["flags"][:] = leases.LEASED | busy * leases.RUN
         heard = table.frozen(), table.rise_cap_w, np.full(inventory.count, LONG_AGO)
-        measured = Measurements(inventory, overhead_w=0.0, meter_fault=None, stray_step_w=0.0)
-        sightings = Sightings(NOW, 0.0, *heard, self._scheduler, measured)
+        sightings = Sightings(NOW, self._offset_s, *heard, self._scheduler, self._measured)
         return Estimator(self._known, sightings, allocations).look()[0]
 
 
