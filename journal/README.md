@@ -207,6 +207,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.
+- [dsx-replays](dsx-replays.md): what a message with a reused signature may do by default.
+- [untidy-histories](untidy-histories.md): runaway jobs in a plan, and factors on a meter's unit.
 - [dnp3](dnp3.md): the choice of library; success only after the commit; setpoints that come late.
 - [openadr-servers](openadr-servers.md): when silence cancels an event; registration on other servers.
 
@@ -215,6 +217,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
 - [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI.
 - [plant](plant.md): one simulated site for drills and the simulator.
+- [campus-plant](campus-plant.md): the throttle, and feeds and batteries whose halls are on several machines.
 - [one-driver](one-driver.md): one driver for three back ends, and no fault code in the daemons.
 - [drill-harness](drill-harness.md): a whole cluster on one machine.
 - [drill-checker](drill-checker.md): what a checker can know from a record.

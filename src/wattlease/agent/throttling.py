@@ -121,7 +121,7 @@ class Throttler:
     def lower(self, level_w: float, loosest_cap_w: float, now: LeaseTime) -> None:
         """`loosest_cap_w` is the highest cap that may still be in force."""
         kind, share = self._kind, self._share_of(level_w)
-        if level_w <= self.floor_w + 1:
+        if level_w <= self.floor_w + 1 and lever.may_dip(self._least):
             to_come = (kind.min_cap_w - kind.idle_w) / max(loosest_cap_w - kind.idle_w, 1.0)
             share = max(share * min(max(to_come, self._dip_factor), 1.0), lever.LEAST_SHARE)
         self._before_w = loosest_cap_w
@@ -209,9 +209,10 @@ class Throttler:
             return
         share = self._asked + self._pace * elapsed_s
         self._command(self._goal if share > self._goal - 1e-6 else share)
-        if self._asked == self._goal:
+        if self._asked == self._goal or self._slope_ends_at > -inf:
             # No meter can tell an ignored loosening from a job that wants no more.
-            self._command(self._goal)
+            self._command(self._asked)
+        if self._asked == self._goal:
             self._slope_ends_at = -inf
             self._await_check(now)
             self.timer.await_end(self._ratings, now)
