@@ -12,7 +12,6 @@ from wattlease.model.jobs import Shard
 from wattlease.model.leases import Digest, Grant, Phase
 from wattlease.model.release import THIS
 from wattlease.model.slices import PERIOD_S
-from wattlease.model.stop_curves import StopMeasure
 
 SHARD = 100, bytes(32)
 STORE_BOOT = RELAY_BOOT = 1
@@ -114,8 +113,6 @@ class ArrayServers:
             case tasks.Save():
                 shard = Shard(*SHARD, task.stores[:2])
                 return tasks.Saved(task.token, task.number, shard, (STORE_BOOT,) * 2, 1.0)
-            case tasks.MeasureStop():
-                return tasks.StopMeasured(task.token, task.challenge, StopMeasure())
         return None
 
 

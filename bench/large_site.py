@@ -32,7 +32,6 @@ from wattlease.model.jobs import Shard
 from wattlease.model.leases import Grant
 from wattlease.model.members import Members
 from wattlease.model.site import TARGET_SLACK
-from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.triggers import ToRelay
 from wattlease.persistence.genesis import create_logs
 from wattlease.security import credentials
@@ -136,8 +135,6 @@ class Campus:
         self.site = site = on_loopback(genesis.site)
         secrets = credentials.create(site, folders.credentials.folder, servers=False)
         state = genesis.seed(lambda *copy: Shard(*SHARD, copy[-1]), datetime.now(UTC))
-        for job in state.jobs.values():  # To measure them all would take minutes.
-            job.stop = StopMeasure()
         logs = {node.name: folders.disk(node.name) for node in site.controllers}
         create_logs(site, secrets.cluster_key().cluster_id, logs, encode(state))
         self.floor, self.processes = Floor(), {}

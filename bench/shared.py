@@ -81,7 +81,6 @@ def scaled(scenario, factor):
         site=replace(
             site,
             ramp_mw_per_s=site.ramp_mw_per_s * factor,
-            slice_gap_mw=site.slice_gap_mw and site.slice_gap_mw * factor,
             storage_gb_per_s=site.storage_gb_per_s * factor,
         ),
     )

@@ -162,9 +162,7 @@ def measure(table, given, seed):
     table.add_findings(f"seed {seed}", outcome.violations)
     state = run.cluster.leader().core.ledger.state
     done = [job for job in state.jobs.values() if job.state == "done"]
-    unmeasured = sum(job.stop is None for job in done)
     table.add("jobs finished", len(done), worst=min)
-    table.require(not unmeasured, f"{unmeasured} jobs ended with their stops unmeasured")
     table.add("leaders", len(run.cluster.log_oracle.elected_at))
     for figures in outcome.figures.standing_limits if outcome.figures else ():
         table.add("limits", figures.limits)
