@@ -1,9 +1,11 @@
-"""The runner's folder on tmpfs, which holds all that is needed to pause a rank.
+"""The runner's folder on tmpfs, which holds all that is needed to pause or throttle a rank.
 
 TOKEN-JOB/paused or unpaused    the pause marker
 TOKEN-JOB/orders.json           what the job is asked to do
-TOKEN-JOB/private/              the rank's record, and its slicers' pattern and bells
+TOKEN-JOB/private/              the rank's record, and its slicers' terms and bells
 calendar                        the last trusted time, for slices
+share                           what the throttle was last asked for
+quotas/                         the CPU quotas that cgroups had before ours
 stopped                         a rank that was stopped while the disk took no change
 """
 
@@ -18,7 +20,7 @@ from msgspec.structs import replace
 from wattlease.job.mailbox import replace_file
 from wattlease.runner import procfs
 from wattlease.runner.folders import InstanceRecord, RankFolder, make_folder
-from wattlease.runner.slicing import Slicing
+from wattlease.runner.share_file import ShareFile
 
 
 class RankMemory:
@@ -26,6 +28,7 @@ class RankMemory:
         """It is beside `launched`, the file that names the last launch."""
         self.path = launched.resolve().with_name(f"{launched.name}.ranks")
         self.calendar = self.path / "calendar"
+        self.share, self.quotas = ShareFile(self.path / "share"), self.path / "quotas"
         self.stopped = self.path / "stopped"
         self._boot = procfs.boot_id()
 
@@ -41,8 +44,14 @@ class RankMemory:
     def prepare(self, former_calendar: Path) -> None:
         with suppress(OSError):
             make_folder(self.path, 0o711)
+            if self.share.path.exists() and self.share.read() is None:  # It is of another boot.
+                self.share.path.unlink()
             if not self.calendar.exists():
                 replace_file(self.calendar, former_calendar.read_bytes())
+
+    def write_share(self, share: float) -> None:
+        make_folder(self.path, 0o711)
+        self.share.write(share)
 
     def take_in(self, record: InstanceRecord, on_disk: RankFolder) -> InstanceRecord:
         """Copy what a rank's folder says. The copy counts once the record given is kept in it."""
@@ -51,8 +60,6 @@ class RankMemory:
         folder.prepare_memory()
         folder.mark(on_disk.paused.exists())
         folder.write_orders(on_disk.read_orders())
-        if slices := Slicing(on_disk).read():
-            Slicing(folder).prepare(replace(slices, calendar=str(self.calendar)))
         return replace(record, memory=str(folder.memory), folder=str(on_disk.folder), spare="")
 
     def home_of(self, on_disk: RankFolder) -> RankFolder:
