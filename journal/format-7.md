@@ -50,5 +50,6 @@ The three events were kept by both, since an hour's notice lets jobs be parked. 
 ## What went wrong
 
 - **Only the dialler knew of a mismatch.** A TLS client that is offered no protocol in common hangs up before the server's handshake ends. Stores dial controllers, so a new controller logged nothing about an old store. The test on real daemons found it. The listener now remembers that it offered none.
+- **Running jobs could not be throttled.** A rank's record says how deep its throttle may go, and an old record read as "not at all". Every job at the upgrade would have given only its cap until it next started, so the check's "as rated" would have been false for weeks. The agent now takes the terms from the rank's launch file and replaces its slicers. Another scheduler's job has no such file, so the agent forgets it, and the leader hands it over again.
 - **A dropped field in a job's status.** The job library read an earlier worker's status with `RankStatus(**json)`, and took any unknown key for no status at all. Dropping `ended_when_told` would have made a restarted worker forget its last save. It now ignores unknown keys.
 - **Some messages are stored.** `Start` is in each rank's launch file, as a list, and the runner reads a file that it cannot decode as no file. So a dropped field would fail silently. The fixture of 0.6.0 checks its last fields.

@@ -4,6 +4,7 @@ import errno
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -18,12 +19,15 @@ from tests.formats.installs import (
     in_history,
 )
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still
-from tests.runner.slices import slicers
+from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still, throttle
+from tests.runner.slices import slicers, workers
 from tests.runner.test_diskless_pauses import failing
+from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import Pattern
+from wattlease.runner import procfs
+from wattlease.runner.groups import Cgroup
 from wattlease.runner.runner import ProcessRunner
-from wattlease.runner.slicing import SLICING, WAITING
+from wattlease.runner.slicing import WAITING
 
 pytestmark = [pytest.mark.full, pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)]
 each_pause = pytest.mark.parametrize("how", ["step", "freeze", "slice"])
@@ -66,9 +70,21 @@ class Server:
         return runner
 
     def check_orders(self, runner):
-        pause(runner)
-        assert eventually(lambda: self.is_held(runner))
+        """Once it is resumed, its old slicers go, and it takes every order as a new job does."""
+        old_slicers = self.slicers().keys()
         runner.resume()
+        eventually(lambda: scan(runner).least_share < 1)
+        eventually(lambda: not old_slicers & self.slicers().keys())
+        assert self.runs(runner)
+        throttle(runner)
+        (program,) = workers("stepper", self.yard.folder, 1)
+        for state in ("stopped", "running") * 2:
+            eventually(lambda state=state: is_stopped(program, runner) == (state == "stopped"))
+        throttle(runner, 1)
+        if self.how != "slice":
+            pause(runner)
+            assert stands_still(runner)
+            runner.resume()
         runner.save(1, hold=True)
         assert snapshot(runner, 1).progress_s > 0
         runner.release()
@@ -79,32 +95,35 @@ class Server:
 
     def is_held(self, runner):
         if self.how == "slice":
-            return list(self.slicers().values()) == [SLICING] * 2
+            return list(self.slicers().values()) == ["wattlease-slice"] * 2
         return stands_still(runner)
 
     def runs(self, runner):
         return eventually(lambda: set(self.slicers().values()) <= {WAITING}) and advances(runner)
 
 
-@each_pause
-def test_a_job_that_0_4_0_paused_is_adopted_and_moved_to_memory(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how)
-    runner = server.adopt_paused()
-    old_slicers = server.slicers().keys()
-    runner.resume()
-    eventually(lambda: scan(runner) and not old_slicers & server.slicers().keys())
-    assert (yard.folder / "a/ranks/1-1/paused").is_symlink() and server.runs(runner)
-    server.check_orders(runner)
+def is_stopped(program, runner):
+    cgroup = runner._instance().record.cgroup
+    return procfs.look(program.pid).state == "T" or bool(cgroup and Cgroup(Path(cgroup)).frozen())
 
 
 @each_pause
-@pytest.mark.parametrize("in_use", [5, 6])
-def test_a_job_that_a_later_release_paused_is_adopted(yard, tmp_path, how, in_use):  # noqa: F811
+@pytest.mark.parametrize("in_use", [4, 5, 6])
+def test_a_job_that_an_earlier_release_paused_is_adopted_and_throttled(yard, tmp_path, how, in_use):  # noqa: F811
     server = Server(yard, tmp_path, how, in_use)
-    runner = server.adopt_paused()
-    runner.resume()
-    assert server.runs(runner)
-    server.check_orders(runner)
+    server.check_orders(server.adopt_paused())
+    assert (yard.folder / "a/ranks/1-1/unpaused").is_symlink()
+
+
+def test_another_schedulers_job_is_forgotten_so_that_the_leader_hands_it_over(yard, tmp_path):  # noqa: F811
+    server = Server(yard, tmp_path, "slice", in_use=6)
+    server.start = replace(server.start, spec=JobSpec("w", external="slurm:7"))
+    server.old("runner.launch(start); assert runner.scan()")
+    (runner := server.new()).moves_old_ranks = True
+    eventually(lambda: runner.scan() is None)
+    eventually(lambda: not server.slicers())
+    runner.launch(server.start)
+    assert all(scan(runner).least_share < 1 for _ in range(3))
 
 
 def test_a_job_of_0_4_0_moves_to_memory_if_its_disk_takes_no_pause(yard, tmp_path, monkeypatch):  # noqa: F811

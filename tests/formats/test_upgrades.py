@@ -208,6 +208,7 @@ def test_jobs_that_0_6_0_left_sliced_or_frozen_run_again_once_their_agents_are_u
             assert is_stopped_within(program, PATIENCE_S)
         site.start(new, "s2", *programs)
         site.until("status", all_heard)
+        eventually(lambda: all(site.rank(x).get("least_share", 1) < 1 for x in programs))
         for how in ("slice", "freeze"):
             assert site.until(f"jobs/{how}", running)["restarts"] == 0
         for program in programs.values():

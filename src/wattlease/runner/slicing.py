@@ -128,16 +128,20 @@ class Slicing:
 
     def recall_share(self) -> None:
         """Write a lost share again, from the names of the slicers of our own user that keep it."""
-        for process in procfs.everything() if self._share.read() is None else ():
-            percent = process.name.removeprefix(SLICING)
-            if (
-                process.name.startswith(SLICING)
-                and percent.isdecimal()
-                and procfs.variable(process.pid, FOLDER_VARIABLE) == bytes(self.folder.folder)
-                and set(procfs.status(process.pid).get("Uid", [])) == {str(os.geteuid())}
-            ):
+        for process in self.slicers() if self._share.read() is None else ():
+            if (percent := process.name.removeprefix(SLICING)).isdecimal():
                 with suppress(OSError):
                     self._share.write(int(percent) / 100)
+
+    def slicers(self) -> list[procfs.Process]:
+        """Those of this rank and our own user, whichever release began them."""
+        return [
+            process
+            for process in procfs.everything()
+            if process.name.startswith(SLICING)
+            and procfs.variable(process.pid, FOLDER_VARIABLE) == bytes(self.folder.folder)
+            and set(procfs.status(process.pid).get("Uid", [])) == {str(os.geteuid())}
+        ]
 
     def _ring(self, bell: Path, wake: bool) -> bool:
         try:
