@@ -72,4 +72,4 @@ def load_site(path: Path) -> "Site":
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
     }
     with explaining_errors():
-        return sitefile.load(path, checks)
+        return sitefile.load(path, checks, lambda text: warn(f"warning: {text}"))
