@@ -136,6 +136,10 @@ class RunningSum:
         higher_w = excess(view.draws[at].under_w(order_w, cap_w, view.running[at]) - was_w)
         left = (self._after[_LEVEL, at] - top_w) / np.maximum(was_w - top_w, 1)
         self._after[_LEVEL, at] += higher_w * left.clip(0, 1)
+        # An order that is ignored leaves all of it.
+        wider = 1 + higher_w / np.maximum(was_w - top_w, 1)
+        self._after[_PLAIN, at] *= wider
+        self._after[_VARIANCE, at] *= wider**2
 
     def _recount(self, servers: Ints) -> None:
         if not len(servers):
