@@ -17,7 +17,7 @@ TRY_NATIVE = rm -rf $(VENV)/native && mkdir $(VENV)/native && cp $(NATIVE) $(VEN
 # The tests run side by side, so numpy's own threads would only take their cores.
 test test-lowest test-all test-kubernetes: export OPENBLAS_NUM_THREADS = 1
 
-.PHONY: demo test test-lowest test-all test-kubernetes fuzz-native lint lint-rules lint-format lint-types lint-imports clean
+.PHONY: demo test test-lowest test-all test-kubernetes durations fuzz-native lint lint-rules lint-format lint-types lint-imports clean
 
 demo: $(VENV)/installed
 	$(BIN)/wattlease demo
@@ -36,6 +36,10 @@ test-all: $(VENV)/installed-all
 
 test-kubernetes: $(VENV)/installed-all .venv/kubernetes/installed
 	$(BIN)/pytest -qs tests/adapters/kubernetes/test_control_plane.py tests/adapters/kubernetes/real_clusters.py $(ARGS)
+
+# Keeps what the last `.ci/run` measured.
+durations:
+	cp out/ci/durations.json tests/durations.json
 
 fuzz-native: $(VENV)/installed-test
 	mkdir -p out/fuzz

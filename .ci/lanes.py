@@ -26,9 +26,9 @@ MAKE_TEST_WORKERS = 3
 PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus", "mosquitto")
 REAL_KUBERNETES = "tests/adapters/kubernetes/test_control_plane.py"
 
-BATCH_S = 45
+SHORTEST_BATCH_S, LONGEST_BATCH_S = 30, 150
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
-UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 20, 0.2
+UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 30, 3
 OPEN_ENDED_S = 300
 FIRST = float("inf")
 
@@ -50,13 +50,18 @@ def expected_s(test):
     return UNKNOWN_FULL_S if test["full"] else UNKNOWN_QUICK_S
 
 
-def batches(tests):
-    """Neighbours stay together, since they share imports and fixtures."""
+def batches(tests, side_by_side):
+    """Neighbours stay together, since they share imports, fixtures and warmed-up sites.
+
+    Batches shrink as the work runs out, so that few are started and yet all cores end together.
+    """
+    left_s = sum(map(expected_s, tests))
     batch, batch_s = [], 0
     for test in tests:
-        if batch and batch_s + expected_s(test) > BATCH_S:
+        most_s = min(max(left_s / (2 * side_by_side), SHORTEST_BATCH_S), LONGEST_BATCH_S)
+        if batch and batch_s + expected_s(test) > most_s:
             yield batch
-            batch, batch_s = [], 0
+            batch, batch_s, left_s = [], 0, left_s - batch_s
         batch.append(test)
         batch_s += expected_s(test)
     if batch:
@@ -67,7 +72,7 @@ class Plan:
     def __init__(self, options, scratch):
         self.options, self.scratch = options, scratch
         self.whole = not options.lane and not options.tests
-        self.full = set()
+        self.tests = []
         self.numbers = iter(range(1, sys.maxsize))
 
     def wants(self, lane):
@@ -111,7 +116,7 @@ class Plan:
         return task
 
     def newest_tasks(self, tests):
-        self.full = {test["id"] for test in tests if test["full"]}
+        self.tests = tests
         if self.wants("make-test"):
             own = [test for test in tests if not test["full"] and not test["slow"]]
             yield self.make_test(own)
@@ -125,7 +130,7 @@ class Plan:
                 yield from self.batch_tasks(lane, lane, self.quick, inside)
 
     def lowest_tasks(self, environment, tests):
-        # The slow simulations would add a minute to the run, and use the same few libraries.
+        # Simulations use only numpy and msgspec, and those of `make test` cover both.
         tests = [test for test in tests if not (test["slow"] and test["lane"] == "virtual")]
         for lane in CORES:
             own = [test for test in tests if test["lane"] == lane and not test["full"]]
@@ -141,7 +146,8 @@ class Plan:
         return task
 
     def batch_tasks(self, name, lane, environment, tests):
-        for batch in list(batches(tests)) * self.options.times:
+        side_by_side = len(os.sched_getaffinity(0)) / max(CORES[lane], 1)
+        for batch in list(batches(tests, side_by_side)) * self.options.times:
             asked = max(test["cores"] for test in batch)
             task = self.task_for(name, batch, max(CORES[lane], asked))
             task.needs, task.load = environment.installs, asked or LOAD[lane]
@@ -201,7 +207,8 @@ def main():
     else:
         plan.scratch.rmdir()
     newest = [task for task in ended if not task.name.startswith("lowest")]
-    results.record(newest, plan.full, keep_others=not plan.whole)
+    results.record(newest, keep_others=not plan.whole)
+    results.warn_of_missing_durations(plan.tests)
     return 0 if results.summarise(ended, began) else 1
 
 

@@ -5,12 +5,14 @@ import re
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from statistics import fmean
 
 from pool import OUT
 
 DURATIONS = Path("tests/durations.json")
-WORTH_RECORDING_S = 0.3
-"""Seven in ten tests take less, and together they take a few percent of the time."""
+CHEAP_S = 0.3
+"""Six in ten tests take less, and together they take under one percent of the time."""
+MOST_MISSING = 0.02
 LOG_LINES = 200
 GIST_LINES, GIST_COLUMNS = 12, 300
 
@@ -90,13 +92,30 @@ def summarise(tasks, began):
     return bool(outcomes) and not failures
 
 
-def record(tasks, full, keep_others):
-    """A full test is recorded however short, since an unknown one is taken to be long."""
+def warn_of_missing_durations(tests):
+    missing = sum(test["recorded_s"] is None for test in tests)
+    if missing > MOST_MISSING * len(tests):
+        print(
+            f"\n{missing} of {len(tests)} tests have no recorded duration, so `make test` leaves"
+            " them out and CI packs them badly. Run `make durations`, and commit the result."
+        )
+
+
+def record(tasks, keep_others):
+    """If all the cases of a function are cheap they share one figure, to keep the file short."""
     durations = json.loads(DURATIONS.read_text()) if keep_others else {}
+    functions = defaultdict(dict)
     for task in tasks:
         for test, result in results_of(task).items():
             file, name = test.split("::", 1)
-            durations.get(file, {}).pop(name, None)
-            if test in full or result["seconds"] >= WORTH_RECORDING_S:
-                durations.setdefault(file, {})[name] = round(result["seconds"], 1)
+            functions[file, name.partition("[")[0]][name] = result["cost_s"]
+    for (file, function), costs_s in functions.items():
+        recorded = durations.setdefault(file, {})
+        for name in function, *costs_s:
+            recorded.pop(name, None)
+        others = any(name.startswith(f"{function}[") for name in recorded)
+        if max(costs_s.values()) < CHEAP_S and not others:
+            recorded[function] = round(fmean(costs_s.values()), 2)
+        else:
+            recorded |= {name: round(cost_s, 1) for name, cost_s in costs_s.items()}
     (OUT / DURATIONS.name).write_text(json.dumps(durations, indent=0, sort_keys=True) + "\n")

@@ -4,12 +4,17 @@ docs/testing.md describes the lanes.
 """
 
 import json
+import os
 import time
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
+from _pytest.runner import runtestprotocol
+
+from tests.budget import Durations, within_budget
+from tests.warm import WARM_SITES
 
 LANES = ("virtual", "realtime", "cluster")
 VIRTUAL_PLACES = (
@@ -31,16 +36,12 @@ SIMULATORS = {"LiveSite", "Run", "SimPlan", "Simulated"}
 LIGHT_FIXTURES = {"yard", "cluster"}
 """One server's runner, and a fake of the controllers' API."""
 
-DURATIONS = Path(__file__).with_name("durations.json")
-SLOW_S = 1.2
-"""The tests under this add up to what two cores can run in the time that `make test` may take."""
-
 
 def lane_of(item):
     for mark in item.iter_markers():
         if mark.name in LANES:
             return mark.name
-    imported, full = set(vars(item.module)), item.get_closest_marker("full")
+    imported, full = vars(item.module).keys(), item.get_closest_marker("full")
     if full and CLUSTERS & imported:
         return "cluster"
     if LIGHT_FIXTURES & set(item.fixturenames):
@@ -69,19 +70,48 @@ def pytest_collection_modifyitems(config, items):
     if config.option.only_ids:
         wanted = set(json.loads(config.option.only_ids.read_text()))
         items[:] = [item for item in items if item.nodeid in wanted]
-    recorded_s = partial(seconds_of, json.loads(DURATIONS.read_text()))
+    durations = Durations()
     quick = [item for item in items if not item.get_closest_marker("full")]
-    covered = set()
-    for item in sorted(quick, key=lambda item: recorded_s(item) or 0):
-        # The cheapest test of a file is never slow, so that `make test` leaves no file out.
-        if item.path in covered and (recorded_s(item) or 0) > SLOW_S:
+    costs_s = {item.nodeid: durations.of(item.nodeid) for item in quick}
+    if config.args_source == config.ArgsSource.ARGS:  # Whoever names a new test wants it run.
+        costs_s = {test: cost_s or 0 for test, cost_s in costs_s.items()}
+    chosen = within_budget(costs_s, [x.nodeid for x in quick if x.get_closest_marker("main_job")])
+    for item in quick:
+        if item.nodeid not in chosen:
             item.add_marker("slow")
-        covered.add(item.path)
+
+
+def used_s():
+    """CPU time, with what a test would have spent on warming up if it had run alone."""
+    ended = os.times()
+    return time.process_time() + ended.children_user + ended.children_system + WARM_SITES.saved_s
+
+
+def may_fork(item):
+    """A patch could change a warm-up, and a fixture that outlives a test could keep its site."""
+    fixtures = item._fixtureinfo.name2fixturedefs
+    lasting = any(each[-1].scope != "function" for each in fixtures.values())
+    repeats = item.get_closest_marker("hypothesis")
+    return not (lasting or repeats or "monkeypatch" in fixtures or item.config.option.usepdb)
+
+
+def pytest_runtest_protocol(item, nextitem):
+    """A simulation costs its CPU time. In CI it has idle priority, and can take much longer."""
+    if lane_of(item) != "virtual":
+        return None
+    item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
+    before_s, test = used_s(), partial(runtestprotocol, item, log=False, nextitem=nextitem)
+    reports = WARM_SITES.run(test) if may_fork(item) else test()
+    reports[-1].cpu_s = used_s() - before_s
+    for report in reports:
+        item.ihook.pytest_runtest_logreport(report=report)
+    item.ihook.pytest_runtest_logfinish(nodeid=item.nodeid, location=item.location)
+    return True
 
 
 def pytest_collection_finish(session):
     if path := session.config.option.list_to:
-        durations = json.loads(DURATIONS.read_text())
+        durations = Durations()
         listed = [
             {
                 "id": item.nodeid,
@@ -90,16 +120,11 @@ def pytest_collection_finish(session):
                 "slow": bool(item.get_closest_marker("slow")),
                 "cores": max((mark.args[0] for mark in item.iter_markers("cores")), default=0),
                 "own_timeout": bool(item.get_closest_marker("timeout")),
-                "recorded_s": seconds_of(durations, item),
+                "recorded_s": durations.of(item.nodeid),
             }
             for item in session.items
         ]
         path.write_text(json.dumps(listed))
-
-
-def seconds_of(durations, item):
-    file, name = item.nodeid.split("::", 1)
-    return durations.get(file, {}).get(name)
 
 
 class Results:
@@ -123,6 +148,7 @@ class Results:
             outcome = "skipped"
         seconds = sum(phase.duration for phase in phases)
         result = {"id": report.nodeid, "outcome": outcome, "seconds": seconds, "end": time.time()}
+        result["cost_s"] = getattr(report, "cpu_s", seconds)
         result["errors"] = [phase.longreprtext for phase in phases if phase.failed]
         with self._path.open("a") as results:
             print(json.dumps(result), file=results)

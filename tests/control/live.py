@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tests.control.settling import settle
 from tests.lab.backends.simulated.sites import site
+from tests.warm import WARM_SITES
 from wattlease.api.routes import ROUTE_OF
 from wattlease.cli.site import proposal
 from wattlease.ledger.entries import StopsMeasured
@@ -24,6 +25,7 @@ DAY_S = 86_400
 
 
 class LiveSite:
+    @WARM_SITES.once
     def __init__(
         self, servers=20, sections=None, parts=PRODUCTION, changeable=False, control=None, **tables
     ):

@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from tests.warm import WARM_SITES
 from wattlease.model.api import ListAudit, Problem
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -22,6 +23,7 @@ WARM_UP_S = 12
 
 
 class Simulated:
+    @WARM_SITES.once
     def __init__(self, parts=PRODUCTION, warm_up_s=WARM_UP_S, **changes):
         run = Run(SimPlan(replace(SCENARIO, **changes)), parts)
         self.world, self.cluster = run.world, run.cluster

@@ -90,6 +90,7 @@ def cluster(tmp_path):
         cluster.kill(name)
 
 
+@pytest.mark.main_job
 def test_a_wiped_store_is_made_good_and_a_fence_outlives_a_kill(cluster, tmp_path):
     (tmp_path / "job").mkdir()
     (tmp_path / "job" / "state").write_text("step 7")

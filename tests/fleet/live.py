@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from tests.warm import WARM_SITES
 from wattlease.api.routes import ROUTE_OF
 from wattlease.fleet.replica import FleetReplica
 from wattlease.model import api
@@ -37,6 +38,7 @@ def site(weight, servers, mw_per_min=None, byte_scale=1e-12, idle=0, **more):
 
 
 class LiveFleet:
+    @WARM_SITES.once
     def __init__(
         self,
         weights=(1, 1, 1),

@@ -13,6 +13,7 @@ def fleet():
     return LiveFleet()
 
 
+@pytest.mark.main_job
 def test_one_event_has_one_baseline_one_verdict_and_one_trace(fleet):
     asked_s = fleet.world.t_s
     answer = fleet.accepted(drop_mw=0.06)

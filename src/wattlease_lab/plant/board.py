@@ -154,7 +154,7 @@ class Board:
         count = len(shape.servers)
         size = _offsets(shape.site_servers, count)[-1]
         if path is None:
-            memory = mmap.mmap(-1, size)
+            memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
         else:
             with path.open("w+b") as file:
                 file.truncate(size)

@@ -104,6 +104,7 @@ def test_an_invalid_scenario_exits_2_and_writes_nothing(folder):
     assert not (folder / "out").exists()
 
 
+@pytest.mark.main_job
 def test_an_offer_is_taken_and_kept_through_the_leaders_death(folder):
     exit_code, printed = drill(folder, scenario(folder, 17, ONE_EVENT % "refuse"))
     assert exit_code == 0, printed
@@ -166,6 +167,7 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
+@pytest.mark.main_job
 def test_up_serves_the_command_line_and_stops_its_real_jobs(folder):
     with start(folder, "up", scenario(folder, 1), "--real-jobs") as process:
         try:

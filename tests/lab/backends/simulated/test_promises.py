@@ -173,6 +173,7 @@ def test_load_that_only_the_site_meter_sees_is_counted():
     ],
     ids=["deeper", "longer", "sooner"],
 )
+@pytest.mark.main_job
 def test_an_amended_event_is_kept_through_a_failover(amend):
     event = ScenarioEvent("e", 10, 5, hold_s=10, drop_mw=0.02, notice_s=5, expect="accept")
     faults = ScenarioFault("kill", "leader", at_s=amend.at_s + 1, for_s=3), cut(amend.at_s + 1, 20)

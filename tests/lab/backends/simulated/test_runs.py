@@ -21,7 +21,7 @@ from wattlease_lab.record import read_record
 from wattlease_lab.scenario.schema import load
 
 SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
-QUICK_SEEDS = range(1, 4)
+QUICK_SEEDS = [pytest.param(1, marks=pytest.mark.main_job), 2, 3]
 MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 301)]
 UNCLAIMED_RISES = 56, 101, 228
 """Their hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
@@ -81,6 +81,7 @@ def test_a_stored_plan_replays_its_run(tmp_path):
     assert json.loads(first.stdout)["fingerprint"] == json.loads(second.stdout)["fingerprint"]
 
 
+@pytest.mark.main_job
 def test_a_drills_scenario_gives_a_record_that_the_drills_checkers_pass(tmp_path):
     result = CliRunner().invoke(app, ["simulate", "--scenario", str(SMALL), "--out", str(tmp_path)])
     assert result.exit_code == 0, result.output
