@@ -7,19 +7,19 @@ process. Its arrays are read-only, so that a stray write raises where it happens
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
-import numpy as np
+from numpy import ndarray
 
 Value = TypeVar("Value")
 
 
 def freeze(value: Value) -> Value:
     """Make it read-only, in place: an array, or the arrays that a tuple or an object holds."""
-    if isinstance(value, np.ndarray):
+    if isinstance(value, ndarray):
         value.setflags(write=False)
-        return value
-    for part in value if isinstance(value, tuple) else getattr(value, "__dict__", {}).values():
-        if type(part) is np.ndarray:
-            part.setflags(write=False)
+    elif not isinstance(value, float):
+        for part in value if isinstance(value, tuple) else getattr(value, "__dict__", {}).values():
+            if type(part) is ndarray:
+                part.setflags(write=False)
     return value
 
 
@@ -34,7 +34,7 @@ def thawed(value: Value) -> Value:
     """A copy of an object, with writable copies of its arrays."""
     other = object.__new__(type(value))
     vars(other).update(
-        {name: x.copy() if type(x) is np.ndarray else x for name, x in vars(value).items()}
+        {name: x.copy() if type(x) is ndarray else x for name, x in vars(value).items()}
     )
     return other
 
@@ -56,10 +56,10 @@ class derived(Generic[Value]):
     """A `cached_property` of a frozen value, whose arrays are read-only too."""
 
     def __init__(self, work_out: Callable[[Any], Value]) -> None:
-        self._work_out, self.__doc__ = work_out, work_out.__doc__
+        self._work_out, self._name, self.__doc__ = work_out, work_out.__name__, work_out.__doc__
 
     def __get__(self, owner: object, kind: type | None = None) -> Value:
         if owner is None:
-            raise AttributeError(self._work_out.__name__)
-        value = vars(owner)[self._work_out.__name__] = freeze(self._work_out(owner))
+            raise AttributeError(self._name)
+        value = owner.__dict__[self._name] = freeze(self._work_out(owner))
         return value

@@ -34,6 +34,9 @@ class Scopes:
         """By server."""
         self._runs = freeze(np.flatnonzero(np.diff(self.hall, prepend=-1)))
         """Where each stretch of servers in one hall begins."""
+        self._run_halls = freeze(self.hall[self._runs])
+        self._in_order = np.array_equal(self._run_halls, np.arange(self.halls))
+        """Each hall is one stretch, as in most site files."""
         self._everywhere: Mask = freeze(np.ones(len(self.hall), bool))
         self._masks: dict[int, Mask] = {}
 
@@ -99,10 +102,10 @@ class Scopes:
         return float(chosen.sum(dtype=np.float64))
 
     def by_hall(self, values: Floats | Mask) -> Floats:
-        runs = np.add.reduceat(values, self._runs, dtype=np.float64)
-        return sum_by(self.hall[self._runs], runs, self.halls)
+        runs: Floats = np.add.reduceat(values, self._runs, dtype=np.float64)
+        return runs if self._in_order else sum_by(self._run_halls, runs, self.halls)
 
     def any_by_hall(self, servers: Mask) -> Mask:
         """The halls that have any of these servers."""
         runs = np.logical_or.reduceat(servers, self._runs)
-        return sum_by(self.hall[self._runs], runs, self.halls) > 0
+        return sum_by(self._run_halls, runs, self.halls) > 0

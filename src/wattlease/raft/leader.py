@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from math import inf
+from operator import attrgetter
 from typing import TypeVar
 
 from msgspec import Struct
@@ -20,6 +21,10 @@ STALL_HEARTBEATS = 2
 """A member that wakes this many periods late has been stalled."""
 READ_GAP = 0.1
 """Heartbeats for reads are this share of a period apart, so that many reads share one."""
+
+_DURABLE = attrgetter("durable")
+_ANSWERED_SENT_AT = attrgetter("answered_sent_at")
+_ANSWERED_SERIAL = attrgetter("answered_serial")
 
 
 class Joining(Struct):
@@ -55,7 +60,8 @@ class RaftLeader:
 
     @property
     def removed(self) -> bool:
-        return not self._local.log.changing_members and self._local.name not in self._local.voters
+        local = self._local
+        return not local.log.changing_members and local.name not in local.voters
 
     def tick(self) -> None:
         now = self._local.now
@@ -125,7 +131,7 @@ class RaftLeader:
             return []
         log = self._local.log
         was_changing = log.changing_members
-        stored = self._quorum_level(self._own.durable, lambda follower: follower.durable)
+        stored = self._quorum_level(self._own.durable, _DURABLE)
         # An older term's entry may still be overwritten, however many members hold it.
         if stored >= self.first_index:
             log.commit(stored)
@@ -154,22 +160,23 @@ class RaftLeader:
         self._confirm()
 
     def _confirm(self) -> None:
-        sent_at = self._quorum_level(self._sent_at, lambda follower: follower.answered_sent_at)
+        sent_at = self._quorum_level(self._sent_at, _ANSWERED_SENT_AT)
         self.quorum_sent_at = max(self.quorum_sent_at, sent_at)
 
     def _take_reads(self) -> list[int]:
         local, confirmed = self._local, list[int]()
         if self._reads and local.log.commit_index >= self.first_index:
-            serial = self._quorum_level(self._serial, lambda follower: follower.answered_serial)
+            serial = self._quorum_level(self._serial, _ANSWERED_SERIAL)
             while self._reads and local.rules.read_confirmed(self._reads[0][0], serial):
                 confirmed.append(self._reads.popleft()[1])
         return confirmed
 
     def _quorum_level(self, own: Level, of: Callable[[Progress], Level]) -> Level:
         """The highest level that a majority of the voters has reached."""
-        me = self._local.name
-        levels = [own if name == me else of(self._followers[name]) for name in self._local.voters]
-        return sorted(levels)[-majority(len(levels))]
+        me, followers = self._local.name, self._followers
+        levels = [own if name == me else of(followers[name]) for name in self._local.voters]
+        levels.sort()
+        return levels[-majority(len(levels))]
 
     def answering(self, name: str) -> bool:
         local = self._local

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from wattlease.raft.log import RaftLog, size_bytes
 from wattlease.raft.messages import Head, Message
-from wattlease.raft.records import HardState, Stored, Write
+from wattlease.raft.records import HardState, Member, Stored, Write
 from wattlease.raft.rules import RaftLimits, SafetyRules, majority
 
 
@@ -36,6 +36,7 @@ class Local:
         self._unwritten_bytes = 0
         self._sends: list[tuple[str, Message]] = []
         self._held: dict[tuple[str, type], Message] = {}
+        self._voters: tuple[tuple[Member, ...], list[str]] = (), []
         self.promise(stored.hard_state)
 
     def promise(self, hard_state: HardState) -> None:
@@ -66,7 +67,9 @@ class Local:
 
     @property
     def voters(self) -> list[str]:
-        return [member.name for member in self.log.members]
+        if (members := self.log.members) is not self._voters[0]:
+            self._voters = members, [member.name for member in members]
+        return self._voters[1]
 
     @property
     def other_voters(self) -> list[str]:

@@ -93,7 +93,10 @@ class Backlog:
 
     @property
     def wake_at(self) -> LeaseTime:
-        return min((open_at for _, open_at in self._waiting()), default=NEVER)
+        for queue in self._queues.values():  # This is asked after every step, and most find none.
+            if queue.callers:
+                return min((open_at for _, open_at in self._waiting()), default=NEVER)
+        return NEVER
 
     def give_way(self, confirming: bool, now: LeaseTime, for_s: float = GIVE_WAY_S) -> None:
         """Say whether an event is being confirmed, whose answer any other step would delay.

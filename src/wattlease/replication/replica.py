@@ -426,9 +426,9 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
             for number in effects.reads if self._stand_in else ():
                 self._requests.confirmed(number, now)
             if not (effects.committed or rerouted):
-                self._requests.backlog.log_full = self._proposals.full
-                self._requests.backlog.gated = self._proposals.gated
-                self._requests.backlog.give_way(self._is_confirming(), now, self._give_way_s)
+                backlog = self._requests.backlog
+                backlog.log_full, backlog.gated = self._proposals.full, self._proposals.gated
+                backlog.give_way(self._is_confirming(), now, self._give_way_s)
                 return
 
     def _leave_office(self) -> None:
@@ -474,10 +474,11 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
     def _follow_role(self, now: LeaseTime) -> bool:
         """Take office if elected. True if that may have caused more effects."""
         node = self.node
-        if (node.role, node.term) != self._announced:
-            self._announced = node.role, node.term
-            self._host.log("role", role=node.role, term=node.term)
-        if self._remedy in ("start afresh", "resign") and node.role == "leader":
+        role, term, led_by = node.role, node.term, node.leader
+        if (role, term) != self._announced:
+            self._announced = role, term
+            self._host.log("role", role=role, term=term)
+        if self._remedy in ("start afresh", "resign") and role == "leader":
             (node.resign if self._remedy == "resign" else node.stand_again)(now)
             self._leave_office()
             return True
@@ -489,13 +490,11 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
             self._take_office(now)
             return True
         ready = self.leader.ready if self.leader else False
-        serving = (
-            node.leader != self._name or ready or bool(self._stand_in and self._failures.lasting)
-        )
-        route = LeaderTerm(node.leader, node.term) if node.leader and serving else None
+        serving = led_by != self._name or ready or bool(self._stand_in and self._failures.lasting)
+        route = (led_by, term) if led_by and serving else None
         if route == self._requests.route:
             return False
-        self._requests.follow(route, now)
+        self._requests.follow(route and LeaderTerm(*route), now)
         return True
 
     def _take_office(self, now: LeaseTime) -> None:

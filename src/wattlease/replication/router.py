@@ -103,7 +103,8 @@ class RequestRouter:
 
     @property
     def wake_at(self) -> LeaseTime:
-        return min(self._sweep_at if self._waiting else NEVER, self._answers.wake_at)
+        answer_at = self._answers.wake_at
+        return min(self._sweep_at, answer_at) if self._waiting else answer_at
 
     def holds(self, kind: type[Request]) -> bool:
         """Whether a request of this kind is waiting here."""

@@ -11,7 +11,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms, witnessed
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import Site
 from wattlease_lab.backends.simulated.shortfalls import Shortfalls
@@ -71,6 +71,7 @@ class EnvelopeOracle:
         self._raised_cap_w: Floats = np.zeros(scenario.servers, np.float32)
         """The highest raise that has been sent since the last look, or 0."""
         self._steps = 0
+        self._members: tuple[Scopes | None, Floats] = None, np.zeros(0)
         self._look: _Look | None = None
         self.findings: list[Finding] = []
         """The first breach of each kind."""
@@ -173,9 +174,16 @@ class EnvelopeOracle:
         draws_w = self._draws_w[steps] - copying_w
         high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
-        totals_w = np.max([self._snapshot.inventory.by_scope(each_w) for each_w in draws_w], axis=0)
+        totals_w = (draws_w @ self._members_of(self._snapshot.inventory.scopes)).max(axis=0)
         ordered_w = before.totals_w + _raised_between_w(before.view, after.view, self._raised_cap_w)
         self._hold("a scope's high", totals_w, np.maximum(ordered_w, after.totals_w))
+
+    def _members_of(self, scopes: Scopes) -> Floats:
+        """A row for each server, and a column for each hall and then the site: 1 if it is in it."""
+        if self._members[0] is not scopes:
+            every = *range(scopes.halls), WHOLE_SITE
+            self._members = scopes, np.array([scopes.within(x) for x in every], float).T
+        return self._members[1]
 
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
         """The bounds from readings, widened by the most that the meters can be off."""
@@ -215,7 +223,7 @@ class EnvelopeOracle:
         return np.arange(step, self._steps) % len(self._draws_w)
 
     def _hold(self, kind: str, lesser_w: Floats, greater_w: Floats) -> None:
-        at = int(np.argmax(lesser_w - greater_w))
+        at = int((lesser_w - greater_w).argmax())
         if lesser_w[at] > greater_w[at] and kind not in self._kinds:
             self._kinds.add(kind)
             site = self._snapshot.inventory.site

@@ -9,6 +9,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from heapq import nlargest
+from math import nan
 from statistics import fmean
 from typing import NamedTuple
 
@@ -47,8 +48,10 @@ class _Rank(NamedTuple):
         """Its part of a baseline that it began before. The edges are each period's two ends."""
         since_s, runs_s = edges_s[0], (*self.earlier_s, (self.first_s, self.last_s))
         until_s = max((last_s for first_s, last_s in runs_s if first_s <= since_s), default=since_s)
-        ran_s = np.diff(np.minimum(edges_s, until_s))[::2].sum()
-        return (self.high_w + self.low_w) / 2 * float(ran_s / np.diff(edges_s)[::2].sum())
+        periods_s = list(zip(edges_s[::2], edges_s[1::2], strict=True))
+        ran_s = sum(min(to_s, until_s) - min(from_s, until_s) for from_s, to_s in periods_s)
+        whole_s = sum(to_s - from_s for from_s, to_s in periods_s)
+        return (self.high_w + self.low_w) / 2 * (ran_s / whole_s if whole_s else nan)
 
 
 class LoadOracle:

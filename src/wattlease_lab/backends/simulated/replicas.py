@@ -22,6 +22,7 @@ from wattlease_lab.record import Line
 
 SYNC_S = (0.001, 0.008)
 SNAPSHOT_S = 0.02
+_REPLIES = Accepted, Rejected
 CLIENT = Caller("simulator", "read")
 
 Core = TypeVar("Core", bound=LogReplica[Any, Any, Any])
@@ -40,10 +41,8 @@ class SimReplicas(Generic[Process]):
         self.history: list[Line] = []
 
     def leader(self) -> Process | None:
-        claims = [
-            each for each in self.controllers if each.responsive and each.health.role == "leader"
-        ]
-        return max(claims, key=lambda each: each.health.term, default=None)
+        claims = [x for x in self.controllers if x.responsive and x.core.node.role == "leader"]
+        return max(claims, key=lambda each: each.core.node.term, default=None)
 
     def record(self, line: Line) -> None:
         self.history.append(line)
@@ -93,11 +92,12 @@ class ReplicaProcess(SimProcess, Generic[Core]):
         self.world.after(cluster.site.timing.pulse_s, self._pulse, life)
         if node.role != "leader" or not self.responsive:
             return
+        hindered, term = network.conditions or self.busy_s, node.term
         for peer in cluster.controllers:
-            needed = network.conditions or self.busy_s or peer.pulsed != (peer.life, node.term)
+            needed = hindered or peer.pulsed != (peer.life, term)
             if needed and peer is not self and network.open(self.name, peer.name):
                 for delay_s in network.delays(self.name, peer.name)[:1]:
-                    peer.later(delay_s, peer.take_pulse, self.name, node.term)
+                    peer.later(delay_s, peer.take_pulse, self.name, term)
 
     def take_pulse(self, leader: str, term: int) -> None:
         if (self.core.node.leader, self.core.node.term) == (leader, term):
@@ -136,7 +136,7 @@ class ReplicaProcess(SimProcess, Generic[Core]):
 
     def receive(self, sender: str, data: bytes) -> None:
         message = self.decode(data)
-        if isinstance(message, Accepted | Rejected):
+        if isinstance(message, _REPLIES):
             sent_at = self.clock.true(message.sent_at)
             self._cluster.log_oracle.answered(message.head.term, sender, sent_at)
         self.core.receive(sender, message, self.clock.read())

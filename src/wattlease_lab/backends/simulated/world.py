@@ -1,9 +1,9 @@
 """Virtual time, and the machines and processes that live in it."""
 
-import heapq
 from collections import defaultdict, deque
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
+from heapq import heappop, heappush
 from math import inf
 from random import Random
 from typing import Any
@@ -64,7 +64,7 @@ class World:
 
     def after(self, delay_s: float, action: Action, *arguments: Any) -> None:
         self.steps += 1
-        heapq.heappush(self._queue, (self.now + delay_s, self.steps, action, arguments))
+        heappush(self._queue, (self.now + delay_s, self.steps, action, arguments))
 
     def at(self, t_s: float, action: Action, *arguments: Any) -> None:
         self.after(max(0.0, t_s - self.t_s), action, *arguments)
@@ -72,7 +72,7 @@ class World:
     def run_for(self, seconds: float) -> None:
         end, queue = self.now + seconds, self._queue
         while queue and queue[0][0] <= end:
-            self.now, _, action, arguments = heapq.heappop(queue)
+            self.now, _, action, arguments = heappop(queue)
             action(*arguments)
         self.now = end
 
@@ -204,7 +204,8 @@ class SimProcess:
     @property
     def busy_s(self) -> float:
         """How long the work that it has begun will still take."""
-        return max(0.0, self._busy_until - self.world.now)
+        left_s = self._busy_until - self.world.now
+        return left_s if left_s > 0 else 0.0
 
     def compute(self, seconds: float) -> None:
         """Take this long over the present step. Timers and messages wait in line meanwhile."""
@@ -234,7 +235,8 @@ class SimProcess:
             action(*arguments)
         except _Died:
             return
-        wake_at = max(self.clock.true(self.wake_at), self.world.now)
+        if (wake_at := self.clock.true(self.wake_at)) < self.world.now:
+            wake_at = self.world.now
         if wake_at + LATENESS_S[1] < self._timer_at:
             self._timer_at = wake_at + self.rng.uniform(*LATENESS_S)
             self.world.after(self._timer_at - self.world.now, self._ring, self._timer_at)
