@@ -15,7 +15,6 @@ from statistics import fmean
 import msgspec
 import shared
 from msgspec.structs import replace
-from random_sites import miniature
 
 from wattlease.adapters.slurm.parts import RunningJobs
 from wattlease.adapters.slurm.ports import QueueEntry
@@ -34,6 +33,20 @@ TENANT_LIFE_S = 1800
 WARM_S, WATCHED_S = 480, 60
 """Every job's stop has been measured by the end of the first."""
 HOLD_S = 20
+
+
+def miniature(scenario, factor):
+    """The gangs shrink with the site, so that each is the same share of the ramp limit."""
+
+    def jobs(group):
+        nodes = max(1, round(group.nodes * factor))
+        count = max(1, int(group.count * group.nodes * factor / nodes))
+        gigabytes = group.checkpoint_gb * nodes / group.nodes
+        return replace(group, count=count, nodes=nodes, checkpoint_gb=gigabytes)
+
+    small = shared.scaled(scenario, factor)
+    site = replace(small.site, rack_size=max(2, round(small.site.rack_size * factor)))
+    return replace(small, site=site, jobs=tuple(map(jobs, scenario.jobs)))
 
 
 class SimulatedCluster:
