@@ -28,7 +28,7 @@ REAL_KUBERNETES = "tests/adapters/kubernetes/test_control_plane.py"
 
 SHORTEST_BATCH_S, LONGEST_BATCH_S = 30, 150
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
-UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 30, 3
+UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 40, 8
 OPEN_ENDED_S = 300
 FIRST = float("inf")
 

@@ -14,8 +14,8 @@ pytestmark, warm_ups = pytest.mark.virtual, []
 
 class Site:
     @WARM_SITES.once
-    def __init__(self, size=1):
-        warm_ups.append(size)
+    def __init__(self, site=1):
+        warm_ups.append(site)
         self.jobs = []
 
 @pytest.fixture
@@ -30,7 +30,7 @@ def test_passed_on_an_untouched_copy(site):
     assert Site().jobs is not site.jobs
 
 def test_passed_with_other_arguments():
-    Site(2)
+    Site(site=2)
     assert warm_ups == [1, 2]
 
 def test_failed_by_an_assertion():

@@ -37,7 +37,7 @@ class WarmSites:
         """Decorates the `__init__` that warms a site up."""
 
         @wraps(init)
-        def from_a_copy(site, *given, **named):
+        def from_a_copy(site, /, *given, **named):
             key = init, repr((given, sorted(named.items())))
             # The text of a class or a function does not say what it does.
             if self._handover is None or self._in_child or "<" in key[1]:
