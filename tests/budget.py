@@ -4,8 +4,9 @@ import json
 from pathlib import Path
 
 DURATIONS = Path(__file__).with_name("durations.json")
-BUDGET_S = 6 * 60
-"""Two cores take half of this. Installing and collecting take the rest of five minutes."""
+BUDGET_S = 5 * 60
+"""Two cores take half of this, and 85 s to install and collect. That leaves a minute of the five
+for a slower machine, or a busier one: the runner's tests read every process in /proc."""
 OVERHEAD_S = 0.003
 """What pytest itself spends on a test."""
 
