@@ -25,7 +25,8 @@ def site():
 def test_passed_first():
     Site().jobs.append("mine")
 
-def test_passed_on_an_untouched_copy(site):
+@pytest.mark.parametrize("turn", [1, 2])
+def test_passed_on_an_untouched_copy(site, turn):
     assert (site.jobs, warm_ups) == ([], [1])
     assert Site().jobs is not site.jobs
 
@@ -64,6 +65,6 @@ def test_every_kind_of_outcome_comes_back_from_a_fork(tmp_path):
     command = [sys.executable, "-m", "pytest", "-ptests.conftest", tmp_path]
     subprocess.run([*command, f"--results-to={tmp_path}/results"], cwd=Path(__file__).parents[1])
     results = list(map(json.loads, (tmp_path / "results").read_text().splitlines()))
-    assert len(results) == TESTS.count("def test_")
+    assert len(results) == TESTS.count("def test_") + 1
     for result in results:
         assert f"::test_{result['outcome']}_" in result["id"], result

@@ -15,12 +15,10 @@ import time
 from contextlib import contextmanager
 from functools import wraps
 
+import pytest
+
 KEPT = 32
 """Sites, of a few megabytes each."""
-
-
-class Forked(BaseException):
-    """Ends a test in the parent, once the child has finished it."""
 
 
 class WarmSites:
@@ -57,7 +55,7 @@ class WarmSites:
         return from_a_copy
 
     def run(self, test):
-        """What `test()` returns, from the child if it forked. It must catch `Forked`."""
+        """The reports that `test()` returns, from the child if it forked."""
         with self._allowing_a_fork() as handover:
             reports = test()
             if self._in_child:
@@ -92,7 +90,9 @@ class WarmSites:
             os.kill(child, signal.SIGKILL)
             os.waitpid(child, 0)
             raise
-        raise Forked(f"the test's process ended with status {os.waitstatus_to_exitcode(status)}")
+        code = os.waitstatus_to_exitcode(status)
+        # This ends the test here. It is reported only if the child has handed over nothing.
+        pytest.fail(f"the test's process ended with status {code}", pytrace=False)
 
 
 WARM_SITES = WarmSites()
