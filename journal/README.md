@@ -212,7 +212,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Testing
 
 - [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
-- [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI.
+- [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI. That choice is **superseded** by [quick-checks](quick-checks.md).
+- [quick-checks](quick-checks.md): a budget for `make test`, forks of warmed-up sites, where the simulator's time goes, and the benchmarks that were deleted.
 - [plant](plant.md): one simulated site for drills and the simulator.
 - [one-driver](one-driver.md): one driver for three back ends, and no fault code in the daemons.
 - [drill-harness](drill-harness.md): a whole cluster on one machine.

@@ -23,24 +23,27 @@ LEFT_OUT = "falling_load", "mass_cancel", "slow_swing"
 def draw_minute_ramps(seed: int) -> SimPlan:
     """Of the runs that go past the fault budget, most lose every controller, relay or agent."""
     rng = Random(f"{seed} minute ramp")
-    plan = draw.draw_plan(seed, LEFT_OUT)
+    plan = with_minute_ramp(rng, draw.draw_plan(seed, LEFT_OUT))
+    scenario = plan.scenario
+    slow = _slow_event(rng, scenario, scenario.site.ramp_mw_per_min or 0.0)
+    faults = _outage(rng, slow) if plan.standard == "wild" else _budgeted(rng, scenario, slow)
+    events = *scenario.events, slow
+    scenario = replace(scenario, events=events, faults=(*scenario.faults, *faults))
+    return draw.finish(replace(plan, scenario=scenario))
+
+
+def with_minute_ramp(rng: Random, plan: SimPlan) -> SimPlan:
+    """The plan must have been drawn without the variations in `LEFT_OUT`."""
     scenario = plan.scenario
     if rng.random() < 0.6:  # With smaller jobs the limit can be tighter.
         scenario = replace(scenario, jobs=tuple(map(as_single_servers, scenario.jobs)))
     cancels = sum(order.kind == "cancel" for order in plan.orders)
     mw_per_min = least_mw_per_min(scenario, cancels) * rng.choice((1, 1, 1.5, 3))
-    slow = _slow_event(rng, scenario, mw_per_min)
     # A server that loses its power falls at once, whatever any controller does.
-    faults = [fault for fault in scenario.faults if fault.kind != "crash"]
-    faults += _outage(rng, slow) if plan.standard == "wild" else _budgeted(rng, scenario, slow)
-    scenario = replace(
-        scenario,
-        site=replace(scenario.site, ramp_mw_per_min=mw_per_min),
-        events=(*scenario.events, slow),
-        faults=tuple(faults),
-    )
+    faults = tuple(fault for fault in scenario.faults if fault.kind != "crash")
+    site = replace(scenario.site, ramp_mw_per_min=mw_per_min)
     kinds = *plan.kinds, "minute_ramp"
-    return draw.finish(replace(plan, scenario=scenario, kinds=kinds))
+    return replace(plan, scenario=replace(scenario, site=site, faults=faults), kinds=kinds)
 
 
 def as_single_servers(job: JobGroup) -> JobGroup:
@@ -59,7 +62,7 @@ def least_mw_per_min(scenario: Scenario, cancels: int) -> float:
         busy_w = its.true_busy_w or its.busy_w
         step_w = job.nodes * (busy_w - idle_w[its.server_type])
         largest_w = max(largest_w, step_w)
-        ending_w += job.count * step_w * (job.work_s is not None)
+        ending_w += job.count * step_w * bool(job.work_s or job.time_limit_s)
         swings_w += job.count * job.nodes * busy_w * (its.true_swing or its.swing)
     return (3 * max(largest_w, ending_w + cancels * largest_w) + swings_w) / 1e6
 

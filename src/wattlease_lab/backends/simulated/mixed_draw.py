@@ -10,9 +10,16 @@ from random import Random
 from msgspec.structs import replace
 
 from wattlease.model.site import SLICE_OVERSHOOT
-from wattlease_lab.backends.simulated import contract_draw, draw, reserve_draw, standing_draw
+from wattlease_lab.backends.simulated import (
+    contract_draw,
+    draw,
+    minute_draw,
+    reserve_draw,
+    standing_draw,
+)
 from wattlease_lab.backends.simulated.plan import Order, OrderKind, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.reserve_draw import BOOKED_S
+from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
 from wattlease_lab.backends.simulated.variations import DAY_S, TOO_MUCH, end_s, scope_mw
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import JobGroup, ScenarioEvent
@@ -21,13 +28,17 @@ LEFT_OUT = "flood", "site_meter", "resubmission", "slow_swing"
 """A flood's check forbids the new term of a site change. The others crowd out most commitments."""
 BACK_S = 75.0
 """After this long, a small site is back from a firing and has a whole baseline again."""
+MINUTE_RAMP_SHARE = 0.3
 
 
 def draw_mixed(seed: int) -> SimPlan:
     """Three in four stay inside the fault budget. Every other one is led as a large site is."""
     rng = Random(f"{seed} mixed")
     wild = rng.random() < 0.25
-    plan = draw.draw_calm(seed, rng, rng.randint(12, 36), LEFT_OUT)
+    minute_rng = Random(f"{seed} mixed minute_ramp")
+    has_minute_ramp = seed >= FIRST_FRESH_SEED and minute_rng.random() < MINUTE_RAMP_SHARE
+    left_out = LEFT_OUT + minute_draw.LEFT_OUT * has_minute_ramp
+    plan = draw.draw_calm(seed, rng, rng.randint(12, 36), left_out)
     scenario = plan.scenario
     scenario = replace(
         scenario,
@@ -43,6 +54,8 @@ def draw_mixed(seed: int) -> SimPlan:
         if (own_rng := Random(f"{seed} mixed {name}")).random() < share:
             plan = replace(add(own_rng, plan, busy_s), kinds=(*plan.kinds, name))
     plan = _with_faults(rng, plan, busy_s)
+    if has_minute_ramp:
+        plan = minute_draw.with_minute_ramp(minute_rng, plan)
     return draw.as_stored(draw.finish(replace(plan, slow_rounds=seed % 2 == 1)))
 
 

@@ -18,6 +18,10 @@ from wattlease_lab.scenario.schema import (
 _GPU = ServerGroup("gpu", 1, idle_w=1150, min_cap_w=4650, peak_w=7400, checkpoint_w=350)
 _CPU = ServerGroup("cpu", 1, idle_w=300, min_cap_w=930, peak_w=1500, checkpoint_w=90)
 _LARGEST_GANG = 4
+FIRST_FRESH_SEED = 10_000
+"""CI plays seeds under this, so they keep their meaning when the draws change."""
+_AS_SHIPPED = 0.7
+"""The share of fresh seeds whose ratings are all the defaults, before any variation."""
 
 
 def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
@@ -45,6 +49,8 @@ def draw_site(seed: int, rng: Random, servers: int, span_s: float) -> Scenario:
         workloads=workloads,
         jobs=jobs,
     )
+    if seed >= FIRST_FRESH_SEED and Random(f"{seed} as shipped").random() < _AS_SHIPPED:
+        scenario = replace(scenario, physics=PhysicsSettings())
     layout = SiteLayout(
         halls=halls,
         rack_size=2,
