@@ -32,7 +32,7 @@ def draw_minute_ramps(seed: int) -> SimPlan:
     return draw.finish(replace(plan, scenario=scenario))
 
 
-def with_minute_ramp(rng: Random, plan: SimPlan) -> SimPlan:
+def with_minute_ramp(rng: Random, plan: SimPlan, least_mw: float = 0.0) -> SimPlan:
     """The plan must have been drawn without the variations in `LEFT_OUT`."""
     scenario = plan.scenario
     if rng.random() < 0.6:  # With smaller jobs the limit can be tighter.
@@ -41,7 +41,7 @@ def with_minute_ramp(rng: Random, plan: SimPlan) -> SimPlan:
     mw_per_min = least_mw_per_min(scenario, cancels) * rng.choice((1, 1, 1.5, 3))
     # A server that loses its power falls at once, whatever any controller does.
     faults = tuple(fault for fault in scenario.faults if fault.kind != "crash")
-    site = replace(scenario.site, ramp_mw_per_min=mw_per_min)
+    site = replace(scenario.site, ramp_mw_per_min=max(mw_per_min, least_mw))
     kinds = *plan.kinds, "minute_ramp"
     return replace(plan, scenario=replace(scenario, site=site, faults=faults), kinds=kinds)
 

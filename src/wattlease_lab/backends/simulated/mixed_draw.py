@@ -37,6 +37,7 @@ def draw_mixed(seed: int) -> SimPlan:
     wild = rng.random() < 0.25
     minute_rng = Random(f"{seed} mixed minute_ramp")
     has_minute_ramp = seed >= FIRST_FRESH_SEED and minute_rng.random() < MINUTE_RAMP_SHARE
+    is_tight = has_minute_ramp and minute_rng.random() < 0.5
     left_out = LEFT_OUT + minute_draw.LEFT_OUT * has_minute_ramp
     plan = draw.draw_calm(seed, rng, rng.randint(12, 36), left_out)
     scenario = plan.scenario
@@ -51,11 +52,13 @@ def draw_mixed(seed: int) -> SimPlan:
     busy_s = max(busy_s + rng.uniform(-8, 8), BOOKED_S + 12)
     for add, share in FEATURES.items():
         name = add.__name__.lstrip("_")
-        if (own_rng := Random(f"{seed} mixed {name}")).random() < share:
+        own_rng = Random(f"{seed} mixed {name}")
+        if own_rng.random() < share and not (is_tight and add in _STEEP):
             plan = replace(add(own_rng, plan, busy_s), kinds=(*plan.kinds, name))
     plan = _with_faults(rng, plan, busy_s)
     if has_minute_ramp:
-        plan = minute_draw.with_minute_ramp(minute_rng, plan)
+        least_mw = 0.0 if is_tight else 2 * busy_mw(plan.scenario)
+        plan = minute_draw.with_minute_ramp(minute_rng, plan, least_mw)
     return draw.as_stored(draw.finish(replace(plan, slow_rounds=seed % 2 == 1)))
 
 
@@ -207,6 +210,9 @@ FEATURES: dict[Callable[[Random, SimPlan, float], SimPlan], float] = {
     _maintenance: 0.25,
 }
 """In the order in which they are added, each with the share of runs that has it."""
+_STEEP = {_reserves, _standing_limit, _schedule, _programmes, _mandatory_order, _racks}
+"""Their drops may come on top of a minute's limit, but its checker allows that only for events.
+So a run has either a tight limit and none of these, or a limit that any drop fits in."""
 
 
 def _with_faults(rng: Random, plan: SimPlan, busy_s: float) -> SimPlan:
