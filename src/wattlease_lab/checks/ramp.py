@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from wattlease_lab.checks.campus import ramp_is_excused
 from wattlease_lab.checks.findings import CheckTerms, Finding
 from wattlease_lab.record import DrillRecord, FaultLine, Floats
 
@@ -23,9 +24,10 @@ def steepest_rise(
     t_s = record.meter.t_s
     rise_w = _rises_w(t_s, record.meter.power_w(site))
     for fault in record.lines(FaultLine):
-        if fault.kind == "crash" and fault.phase == "end" and site in (None, fault.site):
+        if fault.crashes_servers and fault.phase == "end" and site in (None, fault.site):
             booting = (t_s >= fault.t_s) & (t_s <= fault.t_s + POWER_BACK_S)
             rise_w[booting] -= own.boot_w * len(fault.names)
+    rise_w[ramp_is_excused(record)] = 0.0
     top = int(rise_w.argmax())
     return float(rise_w[top]) / 1e6, float(t_s[top])
 

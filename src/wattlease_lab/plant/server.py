@@ -57,6 +57,7 @@ def launch_of(
         freezes=stoppable and spec.pause in ("freeze", "step"),
         least_share=least_share(spec),
         shared=spec.tenants is not None,
+        least_speed=spec.least_speed or 0.0,
     )
 
 
