@@ -8,6 +8,7 @@ from wattlease_lab.backends.simulated.draw import finish
 from wattlease_lab.backends.simulated.mixed_draw import FEATURES, draw_mixed
 from wattlease_lab.backends.simulated.plan import Contracts, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
 from wattlease_lab.record import EventAnswer
 from wattlease_lab.scenario.schema import JobGroup, ScenarioEvent, ScenarioFault, ScenarioReserve
 
@@ -18,6 +19,7 @@ RESERVE = ScenarioReserve("r", 13, 16, 70, 0.015, deadline_s=2, hold_s=30, call_
 DROP = ScenarioEvent("e", 12, deadline_s=10, hold_s=30, drop_mw=0.015)
 BOOKED = ScenarioEvent("e", 12, deadline_s=10, hold_s=10, limit_mw=0.021, notice_s=150)
 RESTART = ScenarioFault("kill", "controller", at_s=54, share=1.0, for_s=1)
+FIRST_WITH_A_MINUTES_LIMIT = 10_005, 10_007, 10_009, 10_012
 
 CLASHES = {
     "a mandatory order and the time limits that a booking counts on": SimPlan(
@@ -68,7 +70,13 @@ def test_every_seed_gives_a_plan_and_every_two_features_meet():
     assert sum(plan.slow_rounds for plan in plans) == len(plans) / 2
 
 
+def test_a_minutes_limit_meets_every_feature():
+    plans = [draw_mixed(FIRST_FRESH_SEED + number) for number in range(300)]
+    met = {kind for plan in plans if plan.scenario.site.ramp_mw_per_min for kind in plan.kinds}
+    assert met >= {add.__name__.lstrip("_") for add in FEATURES}
+
+
 @pytest.mark.full
-@pytest.mark.parametrize("seed", range(1, 13))
+@pytest.mark.parametrize("seed", [*range(1, 13), *FIRST_WITH_A_MINUTES_LIMIT])
 def test_a_random_mixed_run_passes(seed):
     assert Run(draw_mixed(seed)).play().violations == []

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -14,15 +15,17 @@ from wattlease.cli.main import app
 from wattlease_lab.backends.simulated.draw import MONTH_EVENTS, draw_month, draw_plan
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
 from wattlease_lab.backends.simulated.variations import VARIATIONS
 from wattlease_lab.checks import judge
 from wattlease_lab.driver.script import terms_of
 from wattlease_lab.record import read_record
-from wattlease_lab.scenario.schema import load
+from wattlease_lab.scenario.schema import PhysicsSettings, load
 
 SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = [pytest.param(1, marks=pytest.mark.main_job), 2, 3]
-MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in range(4, 301)]
+FRESH_SEEDS = range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8)
+MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in (*range(4, 301), *FRESH_SEEDS)]
 UNCLAIMED_RISES = 56, 101, 228
 """Their hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
 
@@ -56,6 +59,13 @@ def test_every_seed_draws_a_valid_plan():
     plans = [draw_plan(seed) for seed in range(1000)]
     assert {plan.standard for plan in plans} == {"budget", "wild"}
     assert {kind for plan in plans for kind in plan.kinds} == {x.__name__ for x in VARIATIONS}
+
+
+def test_most_fresh_seeds_have_the_default_ratings():
+    drawn = [draw_plan(FIRST_FRESH_SEED + number).scenario.physics for number in range(300)]
+    rated = [name for name in PhysicsSettings.__struct_fields__ if not name.startswith("true_")]
+    ratings = attrgetter(*rated)
+    assert 150 < sum(ratings(each) == ratings(PhysicsSettings()) for each in drawn) < 250
 
 
 def test_a_stored_plan_replays_its_seed_exactly():
