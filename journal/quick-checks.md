@@ -11,7 +11,7 @@ CI paid for them twice: in `make test` on three workers, which can have taken 24
 
 | change | its own gain |
 | --- | --- |
-| `make test` has a budget, and a test with no record is outside it | 72 core-minutes became 10.5 with a budget of six: see below |
+| `make test` has a budget, and a test with no record is outside it | 72 core-minutes became 7: see below |
 | The lowest versions get only those simulations that are in the budget | about 55 core-minutes of CI, as an estimate from the same figures. Every quick test in real time still runs there |
 | Warmed-up sites are forked | 282 s became 238 s for two files of 29 tests. A copy saves the whole warm-up of 1.8 s, and costs about 0.05 s |
 | Batches shrink from 150 s to 30 s, where all were 45 s | 927 batches of simulations became 385. At about 2 s each, that is 18 core-minutes |
@@ -22,6 +22,7 @@ CI paid for them twice: in `make test` on three workers, which can have taken 24
 The first budget was six core-minutes, and a fresh clone then took 6 min 42 s on two cores that others used too. Of that, 56 s went to the install and about 30 s to collecting.
 The tests took 628 s. The simulations' figures came from a quicker machine. And the runner's tests read all of `/proc`, which had 1,049 processes, while their figures came from a namespace with a handful: one took 5.5 s in place of 0.11.
 So eight core-minutes cannot fit in five minutes, and the budget is five.
+With that, a fresh clone ran 4,515 tests in 5 min 8 s, on two cores that had no idle time before it began. It used 417 s of CPU with its install, or three and a half minutes of two cores. It has not been timed on a quiet machine.
 
 The cheapest tests alone would never start a daemon or keep an event, so eleven are marked `main_job`, and always run. They take about 140 s of the budget.
 The rule that each file's cheapest test runs is gone. A function whose cases are all cheap has one figure, so that every test can have a record without a file of 9,000 lines.
