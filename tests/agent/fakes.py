@@ -4,7 +4,7 @@ from functools import partial
 from random import Random
 
 from wattlease.agent.core import Agent, Ports
-from wattlease.agent.guard import Guard, tend_job
+from wattlease.agent.guard import Guard, least_w_of, tend_job
 from wattlease.model.jobs import JobSpec, Shard
 from wattlease.model.leases import Lease
 from wattlease.model.ports import LocalCheckpoint, Rank
@@ -56,6 +56,7 @@ class Machine:
     def launch(self, start):
         self.launched.append(start.token)
         self.rank = Rank(start.token, start.job, 0, True, False, False, 0, 0.0, None)
+        self.rank.least_w = start.floor.level_w
 
     def launched_by(self):
         return None
@@ -109,7 +110,15 @@ class Machine:
         return self.attended_until
 
     def guard(self):
-        return Guard(KIND, Ratings(), Timing(), self, partial(tend_job, self), self)
+        return Guard(
+            KIND,
+            Ratings(),
+            Timing(),
+            self,
+            partial(tend_job, self),
+            self,
+            least_w=partial(least_w_of, self),
+        )
 
 
 class Bench:

@@ -149,7 +149,6 @@ class Instance:
             progress_s=status.progress_s,
             exit_code=exit_code,
             cause=folder.last_words(exit_code) if exit_code else "",
-            ended_when_told=exit_code == 0 and status.ended_when_told,
             rehearsal=status.rehearsal,
             hopeless=status.hopeless,
             awaits_verdict=self._waits(status.waiting)

@@ -19,6 +19,7 @@ from wattlease_lab.backends.simulated.plan import (
     SiteMeterPlan,
 )
 from wattlease_lab.backends.simulated.sites import draw_ramp_mw_per_s
+from wattlease_lab.plant.least_speeds import cap_for_speed_w
 from wattlease_lab.scenario import troubles
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import (
@@ -405,15 +406,22 @@ def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def least_speeds(rng: Random, plan: SimPlan) -> SimPlan:
-    """Jobs have floors on their speeds. Those go by what is declared, so that must be the truth."""
+    """Jobs have floors on their speeds. Those go by what is declared, so that must be the truth.
+
+    A job is refused if one server's start at its floor would pass the ramp limit, so none has that.
+    """
     share, declared = rng.choice((0.15, 0.4, 0.8)), {x.name: x for x in plan.scenario.workloads}
+    kinds = {x.name: x for x in plan.scenario.server_types}
+    ramp_w = plan.scenario.site.ramp_mw_per_s * 1e6
 
     def bound(job: JobGroup) -> JobGroup:
         profile, speed = declared[job.workload], rng.choice((0.1, 0.5, 0.8, 0.9, 0.95, 1.0))
         truths = profile.true_busy_w, profile.true_slowdown, profile.true_swing, profile.true_speeds
         if rng.random() >= share or any(truths) or not job.registered:
             return job
-        return replace(job, least_speed=speed)
+        kind = kinds[profile.server_type]
+        step_w = cap_for_speed_w(kind, profile, speed) + 1 - kind.idle_w
+        return replace(job, least_speed=speed) if step_w <= ramp_w else job
 
     return _with_jobs(plan, map(bound, plan.scenario.jobs))
 
