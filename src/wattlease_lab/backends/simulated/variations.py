@@ -19,7 +19,6 @@ from wattlease_lab.backends.simulated.plan import (
     SiteMeterPlan,
 )
 from wattlease_lab.backends.simulated.sites import draw_ramp_mw_per_s
-from wattlease_lab.plant.least_speeds import cap_for_speed_w
 from wattlease_lab.scenario import troubles
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import (
@@ -408,7 +407,7 @@ def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
 def least_speeds(rng: Random, plan: SimPlan) -> SimPlan:
     """Jobs have floors on their speeds. Those go by what is declared, so that must be the truth.
 
-    A job is refused if one server's start at its floor would pass the ramp limit, so none has that.
+    The floors are low where one server's start could pass the ramp limit, or they would be refused.
     """
     share, declared = rng.choice((0.15, 0.4, 0.8)), {x.name: x for x in plan.scenario.workloads}
     kinds = {x.name: x for x in plan.scenario.server_types}
@@ -420,8 +419,8 @@ def least_speeds(rng: Random, plan: SimPlan) -> SimPlan:
         if rng.random() >= share or any(truths) or not job.registered:
             return job
         kind = kinds[profile.server_type]
-        step_w = cap_for_speed_w(kind, profile, speed) + 1 - kind.idle_w
-        return replace(job, least_speed=speed) if step_w <= ramp_w else job
+        fits = kind.peak_w - kind.idle_w <= ramp_w
+        return replace(job, least_speed=speed if fits else min(speed, 0.5))
 
     return _with_jobs(plan, map(bound, plan.scenario.jobs))
 
