@@ -57,7 +57,7 @@ class RunningSum:
         then = view.envelope.server_table
         self._heard, self._on_at = then.readings["heard"].copy(), then.switches.on_at.copy()
         self._awaited = self._owing & view.responsive & self._inside
-        self._asked = np.count_nonzero(self._awaited)
+        self.asked = int(np.count_nonzero(self._awaited))
         self.given_up: Ints = np.zeros(0, np.intp)
         """The servers that count as cut off, though the view has them as responsive."""
         self._lapses: Floats | float = 0.0
@@ -99,7 +99,7 @@ class RunningSum:
         """
         view, left = self._view, np.count_nonzero(self._awaited)
         overdue = now > view.now + LATE_ANSWER * view.inventory.site.timing.reach_s
-        if left and (overdue or 2 * left < self._asked) and self._lapse_terms is not None:
+        if left and (overdue or 2 * left < self.asked) and self._lapse_terms is not None:
             # Any other has sent news of its own, or may be under an earlier leader's order.
             plain = self._awaited & (self._terms[_LEVEL] == self._before[_LEVEL])
             self.given_up = np.flatnonzero(plain & view.current & ~view.envelope.standing.doubted)

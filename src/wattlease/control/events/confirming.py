@@ -99,9 +99,16 @@ class Confirmer:
         return worth_a_look
 
     def _begin(self, last: LastLook, limit: Limit) -> _Awaited:
-        """It counts orders that are obeyed before the next round, if a stop is then in time."""
+        """It counts orders that are obeyed before the next round, if a throttle is then in time.
+
+        A large site's answers take longer than that, so there it allows what a plan does.
+        """
         view = last.view
         in_time_s = limit.due - view.now - view.inventory.throttle_s(limit.due - view.now)
-        horizon_s = max(min(self._round_s, in_time_s), LEAST_HORIZON_S)
+        usual_s = max(self._round_s, view.inventory.site.timing.reach_s * self._is_large)
+        horizon_s = max(min(usual_s, in_time_s), LEAST_HORIZON_S)
         total = self.sum_type(last, limit.scope, limit.due, view.now + horizon_s)
+        # A look in between must not make the last few servers seem to be most of those asked.
+        earlier = (x.total.asked for x in self._awaited if x.limit == limit)
+        total.asked = max(total.asked, *earlier, 0)
         return _Awaited(limit, total, levels(limit, total.obeyed))
