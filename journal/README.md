@@ -52,7 +52,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [thirteen-months](thirteen-months.md): what the ledger forgets, and when.
 - [excuses](excuses.md): a miss needs a cause, and features must meet.
 - [book-of-falls](book-of-falls.md): one book of falls.
-- [worst-gap](worst-gap.md): keeping the ramp limit through the worst gap.
+- [worst-gap](worst-gap.md): keeping the ramp limit through the worst gap. **Superseded** by [one-lever](one-lever.md).
 - [job-fixes-that-failed](job-fixes-that-failed.md): four fixes for jobs that were tried, and did more harm than their bugs.
 
 ## The whole
@@ -79,13 +79,14 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Promising and shedding
 
+- [one-lever](one-lever.md): why slices went; who chooses between cap and throttle; the dip; rises along slopes.
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
 - [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
 - [reserve-timing](reserve-timing.md): measuring how long a trigger takes, and leaving a slow reserve to the leader.
 - [reserve-firings](reserve-firings.md): a firing is an event; latches; a reserve's claim; what random runs found.
 - [frequency](frequency.md): who reads the frequency, and how a crossing is told from noise.
 - [one-schedule](one-schedule.md): one schedule both admits events and acts on them.
-- [parking-after-slices](parking-after-slices.md): a sliced job must be released before it is parked, and may have to wait its turn.
+- [parking-after-slices](parking-after-slices.md): a sliced job must be released before it is parked, and may have to wait its turn. **Superseded** by [one-lever](one-lever.md).
 - [admission](admission.md): the floor, and the worst 5%. Its parking order and its rule for overlapping events are **superseded** by [one-schedule](one-schedule.md).
 - [planner](planner.md): one price for a watt, and a plan that does not flap.
 - [units](units.md): a job in many parts is one unit, and why it is not one record.
@@ -101,24 +102,24 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [what-may-follow](what-may-follow.md): five wrong answers of the ramp and of eased limits, and which of them were limits.
 - [ramp-book](ramp-book.md): every rise as a claim in one book, and how the pace came back.
 - [missed-claims](missed-claims.md): five rises that the book could have foreseen, and what room for each costs.
-- [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths.
+- [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths. **Superseded** by [one-lever](one-lever.md).
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.
 - [shared-pace](shared-pace.md): gentle events in different halls take turns, and one that finds none is refused.
 - [roll-call-first](roll-call-first.md): shedding nothing for a request that lost servers will get refused, and the case that no program can avoid.
 - [ceilings](ceilings.md): what a new leader may assume of silent servers under a minute's limit.
 - [ramp-pace](ramp-pace.md): timing quick caps, early rounds, and why taking turns was slower.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
-- [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple.
-- [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones.
-- [spare-gangs](spare-gangs.md): filling gaps with gangs that were held back, so that no floor rests on one-server jobs.
-- [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW.
-- [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short.
+- [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple. **Superseded** by [one-lever](one-lever.md).
+- [shifting-slices](shifting-slices.md): filling gaps by moving one-server jobs, and pacing the stops of sliced ones. **Superseded** by [one-lever](one-lever.md).
+- [spare-gangs](spare-gangs.md): filling gaps with gangs that were held back, so that no floor rests on one-server jobs. **Superseded** by [one-lever](one-lever.md).
+- [slice-offers](slice-offers.md): what the ripple costs an offer, and why `queued` gives 12 MW. **Superseded** by [one-lever](one-lever.md).
+- [only-measured-counts](only-measured-counts.md): measuring every job's stop and each type's caps, and keeping the warm-up short. **Superseded** by [one-lever](one-lever.md).
 - [one-load](one-load.md): one table for what a held scope would draw, its place in the log, and the oracle that checks it.
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
-- [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try.
+- [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try. **Superseded** by [one-lever](one-lever.md).
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
 - [one-envelope](one-envelope.md): one pair of bounds on each server, checked at every step.
 - [one-bound](one-bound.md): one function for floors, shedding, confirming and verdicts, run in shadow beside the old sums.
@@ -133,7 +134,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [grants](grants.md): whole tables to relays, and who pushes an order.
 - [plan-in-relays](plan-in-relays.md): planning when the event arrives, against a plan held ready.
 - [links](links.md): connections that come back as soon as a partition heals.
-- [sliced-readings](sliced-readings.md): checking a cap, and dating a reading, on a server that is mostly stopped.
+- [sliced-readings](sliced-readings.md): checking a cap, and dating a reading, on a server that is mostly stopped. **Superseded** by [one-lever](one-lever.md).
 - [release](release.md): letting a server go, with no cluster.
 
 ## The log
