@@ -1,7 +1,10 @@
-"""The variables that a rank starts with. Nothing comes from the agent's own."""
+"""The variables that a rank starts with: a login's, and ours. None comes from the agent's own."""
 
+import os
+import re
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 from wattlease.job.links import BEGAN_VARIABLE
@@ -10,6 +13,10 @@ from wattlease.model.tasks import Start
 from wattlease.runner.folders import Launch, RankFolder
 from wattlease.runner.settings import JobSettings
 
+SITE_VARIABLES = Path("/etc/environment")
+"""What PAM gives to every login, such as a proxy or a longer `PATH`."""
+_ASSIGNMENT = re.compile(r"""^[ \t]*(?:export )?(\w+)=["']?([^#\n]*?)["']?[ \t]*(?:#|$)""", re.M)
+
 
 def gang_port(start: Start, settings: JobSettings) -> int:
     """The first of two ports. Every rank works out the same, and a new instance gets others."""
@@ -17,13 +24,32 @@ def gang_port(start: Start, settings: JobSettings) -> int:
     return settings.first_port + 2 * ((zlib.crc32(start.job_id.encode()) + start.token) % pairs)
 
 
+def _home(launch: Launch, work: Path) -> str:
+    """An owner's home that is not mounted must fail her writes, as it would in a shell.
+
+    The working folder is deleted, so it stands in only for an account that has no home at all.
+    """
+    home = launch.account.home
+    return home if home and (launch.start.spec.user or os.access(home, os.W_OK)) else str(work)
+
+
+def _site_variables() -> dict[str, str]:
+    with suppress(FileNotFoundError, PermissionError):
+        return dict(_ASSIGNMENT.findall(os.fsdecode(SITE_VARIABLES.read_bytes())))
+    return {}
+
+
 def job_environment(launch: Launch, folder: RankFolder, work: Path) -> dict[str, str]:
     start = launch.start
     usual = {
         "PATH": "/usr/local/bin:/usr/bin:/bin",
         "LANG": "C.UTF-8",
-        "HOME": str(work),
+        **_site_variables(),
+        "HOME": _home(launch, work),
         "USER": launch.account.name,
+        "LOGNAME": launch.account.name,
+        "SHELL": launch.account.shell,
+        "PWD": str(work),
         # The names that torch.distributed and its like look for.
         "RANK": str(start.rank),
         "WORLD_SIZE": str(len(start.hosts)),
