@@ -6,17 +6,6 @@ from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
 from tests.known.marks import known, require
 
 
-@known("only a live adapter takes a job out of a reservation that has ended")
-def test_a_slowed_job_outlasts_its_reservation_with_every_adapter_dead():
-    world = World()
-    world.slurm.book("class", "g1", 0, 120)
-    world.slurm.add(1, "g1", reservation="class")
-    world.cluster.book(30, 1800)
-    world.run(5)
-    world.run(1800, adapter=False)
-    assert world.running()
-
-
 @known("a loan for a failure passes no gate, since to refuse it would kill the job")
 def test_time_that_is_lent_for_a_failure_carries_no_job_into_a_booking():
     world = World(default={"pause": "never"})

@@ -17,6 +17,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     """
     from wattlease.adapters.slurm.adapter import SlurmAdapter
     from wattlease.adapters.slurm.commands import SlurmCommands
+    from wattlease.adapters.slurm.limits import LEAST_KILL_WAIT_S
     from wattlease.adapters.slurm.ports import SlurmError
     from wattlease.adapters.slurm.rules import slurm_settings
     from wattlease.system.logs import Log
@@ -37,6 +38,8 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
     if not policy.has_our_prolog:
         log("no_prolog", why="without wattlease-slurm-prolog, a few starts can pass the holds")
+    if policy.kill_wait_s < LEAST_KILL_WAIT_S:
+        log("short_kill_wait", why=f"no job is slowed while KillWait is under {LEAST_KILL_WAIT_S}")
     with connect(config) as client:
         adapter = SlurmAdapter(adapter_name(), site, settings, slurm, client, log)
         repeat(adapter.step, settings.poll_s, stop)

@@ -30,7 +30,13 @@ SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=2
 MinJobAge=3600
 OverTimeLimit=5
 ResvOverRun=5
+KillWait=120
+ResvEpilog={folder}/wattlease
 """
+
+
+def slurm_version() -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", subprocess.getoutput("squeue -V"))[:2]))
 
 
 class RealSlurm:
@@ -51,7 +57,8 @@ class RealSlurm:
         lines += [*settings, ""]
         (folder / "state").mkdir()
         (folder / "slurm.conf").write_text("\n".join(lines))
-        (folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
+        plugin = "disabled" if slurm_version() >= (24, 11) else "cgroup/v1"
+        (folder / "cgroup.conf").write_text(f"CgroupPlugin={plugin}\n")
         os.environ["SLURM_CONF"] = str(folder / "slurm.conf")
 
         self.run("mungekey", "--create", f"--keyfile={folder}/munge.key")

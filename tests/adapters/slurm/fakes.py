@@ -32,9 +32,9 @@ OVERTIME_S = 300
 
 
 def policy(**settings) -> Policy:
-    """With the least `OverTimeLimit` and `ResvOverRun` that the adapter asks for."""
+    """With the least that the adapter asks for, in order to slow a job."""
     least = dict.fromkeys(("overtime_s", "reservation_overrun_s", "overrun_s"), OVERTIME_S)
-    return Policy(**least | settings)
+    return Policy(**least | {"kill_wait_s": 120, "has_our_epilog": True} | settings)
 
 
 def site_with(table: dict, ramp_mw_per_s: float = 1.0) -> Site:
@@ -63,6 +63,7 @@ class FakeSlurm:
         self.more_nodes: list[SlurmNode] = []
         self.features: frozenset[str] = frozenset()
         self.step_list: list[JobStep] = []
+        self.unread: set[str] = set()
         self.reserved: dict[str, SlurmReservation] = {}
         self.settings = policy()
         self.comments = dict.fromkeys(("g1", "g2", "g3", "g4", "g5"), "")
@@ -197,6 +198,9 @@ class FakeSlurm:
 
     def steps(self):
         return self._answer([step for step in self.step_list if step.job in self.jobs])
+
+    def steps_unread(self):
+        return self.unread
 
     def nodes(self):
         return self._answer(self._nodes())

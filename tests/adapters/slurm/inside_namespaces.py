@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tests.adapters.slurm.daemons import RealSlurm
+from tests.adapters.slurm.daemons import RealSlurm, slurm_version
 from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World
 from tests.ports import gang_ports
 from tests.runner import examples
@@ -23,9 +23,9 @@ from wattlease.adapters.common.seat import SeatNote
 from wattlease.adapters.slurm.commands import SlurmCommands
 from wattlease.adapters.slurm.holds import is_hold
 from wattlease.adapters.slurm.notes import note_of
-from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S, NEXT_TASKS
+from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S, NEXT_TASKS, STEP_MANAGERS_FROM
 from wattlease.adapters.slurm.ports import JobChange, QueueEntry, SlurmReservation
-from wattlease.adapters.slurm.steps import own_min
+from wattlease.adapters.slurm.steps import LIFTED, own_min
 from wattlease.config import sitefile
 from wattlease.config.sitefile.hosts import expand
 from wattlease.model.api import EventRequest
@@ -348,6 +348,69 @@ def test_with_every_adapter_dead_slurmctld_has_a_job_lent_the_events_that_it_mee
     note = note_of(job)
     assert (note.limit_min, note.lent_min) == (job.limit_min, job.limit_min - 1)
     assert 60 * note.lent_min <= time.time() - world.cluster.windows[0][0] + 62
+
+
+def test_with_every_adapter_dead_a_slowed_job_outlasts_its_reservation(yard):
+    """Overtime is cut to a minute once the adapter is dead, so that the witness is killed soon."""
+    nodes, demanding = ["g1", "g2", "g3", "g4", "outside"], "booked Nodes=g3 ReqResv=YES"
+    slurm = RealSlurm(yard.results, nodes, with_prolog(yard.results), f"PartitionName={demanding}")
+    booking = ("ReservationName=class", "StartTime=now", "Duration=60", "Users=root", "Nodes=ALL")
+    slurm.run("scontrol", "create", "reservation", *booking)
+    kinds = ["-wg1"], ["-wg2", "--time=600", "--array=4"], ["-pbooked"], ["-wg4", "--time=2"]
+    *jobs, short = (slurm.submit("sleep 900", "--reservation=class", *kind) for kind in kinds)
+    witness = slurm.submit("sleep 900", "--reservation=class", "-woutside")
+    world = OnRealSlurm()
+    eventually(lambda: world.run() or len(world.cluster.live) == 4, 60)
+    world.cluster.book(10, 1800)
+    eventually(lambda: world.run() or "wattlease-events" in str(world.slurm.node_comments()))
+    settings = slurm.folder / "slurm.conf"
+    settings.write_text(settings.read_text().replace("ResvOverRun=5", "ResvOverRun=1"))
+    slurm.run("scontrol", "reconfigure")
+    slurm.run("scontrol", "update", "ReservationName=class", "EndTime=now+15")
+    slurm.wait_for("TIMEOUT", witness, timeout_s=15 + 60 + CHECK_S)
+    placed = {job.id: job for job in world.slurm.placed() if job.state == "RUNNING"}
+    assert placed.keys() == {*jobs, short}
+    for job in placed.values():
+        note = note_of(job)
+        assert job.reservation != "class" and note.lent_min and note.limit_min == job.limit_min
+        assert job.limit_min - note.lent_min in ((2,) if job.id == short else (2, 3))
+
+
+def with_step_manager(folder: Path) -> RealSlurm:
+    """A Slurm that has none gets commands that answer as those of 26.11 were seen to."""
+    if slurm_version() >= STEP_MANAGERS_FROM:
+        contained = "PrologFlags=Contain", "ProctrackType=proctrack/pgid"
+        return RealSlurm(folder, ["g1", "g2"], *contained, "SlurmctldParameters=enable_stepmgr")
+    slurm = RealSlurm(folder, ["g1", "g2"])
+    cases = {
+        "squeue": '-V) echo slurm 24.05.0;; *--steps*) REAL "$@" | grep -F .batch; true;;',
+        "scontrol": "*'show job'*) REAL \"$@\" && echo ' StepMgrEnabled=Yes';;",
+    }
+    (folder / "bin").mkdir()
+    for name, case in cases.items():
+        script = f'#!/bin/sh\ncase "$*" in {case} *) exec REAL "$@";; esac\n'
+        (folder / "bin" / name).write_text(script.replace("REAL", shutil.which(name)))
+        (folder / "bin" / name).chmod(0o755)
+    os.environ["PATH"] = f"{folder}/bin:{os.environ['PATH']}"
+    return slurm
+
+
+def test_a_step_that_a_step_manager_keeps_is_lent_time_too(yard):
+    slurm = with_step_manager(yard.results)
+    script = "until [ -e go ]; do sleep 0.2; done; srun --time=1 sleep 900"
+    slurm.submit(script, "--time=60", "--array=1-2")
+    world = OnRealSlurm()
+    eventually(lambda: world.run() or len(world.cluster.live) == 2, 60)
+    world.cluster.begin_event(1800)
+    (slurm.folder / "go").touch()
+
+    def limits_min() -> list[int]:
+        (afresh := SlurmCommands()).placed()
+        return [own_min(step) for step in afresh.steps() if step.limit_min in LIFTED]
+
+    eventually(lambda: world.run() or len(limits_min()) == 2, 55)
+    assert ".0" not in slurm.run("squeue", "--steps", "-ho%i")
+    assert all(5 <= limit_min <= 8 for limit_min in limits_min())
 
 
 def test_so_is_each_component_of_a_heterogeneous_job(yard):

@@ -318,3 +318,20 @@ def test_a_job_that_a_moving_limit_slows_briefly_again_and_again_is_lent_that_ti
         world.cluster.capped = capped
         world.run(10)
     assert least_min <= limits(world)[0] <= most_min
+
+
+def test_no_job_is_slowed_while_kill_wait_would_cut_its_save_short(world):
+    world.slurm.settings = policy(kill_wait_s=30)
+    world.slurm.add(1, "g1")
+    world.run()
+    assert [view.spec.full_speed for view in world.cluster.live] == [True]
+
+
+def test_nor_is_a_job_in_a_reservation_that_only_a_live_adapter_could_take_it_out_of(world):
+    world.slurm.settings = policy(has_our_epilog=False)
+    world.slurm.book("class", "g1", 0, 120)
+    world.slurm.add(1, "g1", reservation="class")
+    world.slurm.add(2, "g2")
+    world.run(2)
+    spared = {view.spec.external: view.spec.full_speed for view in world.cluster.live}
+    assert spared == {"slurm:1": True, "slurm:2": False}

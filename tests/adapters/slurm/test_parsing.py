@@ -67,7 +67,9 @@ ROW = dict.fromkeys(parsing.JOB_COLUMNS, "") | {"JobID": "7", "NumNodes": "1", "
     ],
 )
 def test_a_job_is_exclusive_by_the_column_that_means_so_in_its_release(version, cells, exclusive):
-    row = {column: (ROW | cells)[column] for column in parsing.job_columns(version)}
+    row = {
+        column: (ROW | cells)[column] for column in parsing.job_columns(parsing.release(version))
+    }
     assert parsing.job(row).exclusive == exclusive
 
 

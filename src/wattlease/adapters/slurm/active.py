@@ -90,7 +90,7 @@ class ActiveAdapter:
         jobs = [job for job in placed if not job.ending]
         steps, reservations = slurm.steps(), slurm.reservations()
         self._stragglers.begin_pass(now)
-        known = self._promised.spans, self._stragglers.are_killed_by
+        known = self._promised.spans, self._stragglers.are_killed_by, slurm.steps_unread()
         view = SlurmView(now, jobs, steps, reservations, self._policy[1], ending, [], *known)
         return _with_refused_aside(view)
 

@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 from msgspec.structs import replace
 
 from wattlease.adapters.slurm import parsing
+from wattlease.adapters.slurm.managed_steps import ManagedSteps
 from wattlease.adapters.slurm.ports import (
     JobChange,
     JobStep,
@@ -44,7 +45,10 @@ _SINFO = ("sinfo", "--all", "--noheader")
 
 class SlurmCommands:
     def __init__(self) -> None:
-        self._columns: Sequence[str] = ()
+        self._release: tuple[int, int] | None = None
+        self._running: list[QueueEntry] = []
+        """As last read."""
+        self._managed = ManagedSteps(_has_step_manager, _steps_of)
         self._preempts_qos: dict[str, frozenset[str]] = {}
         self._qos_grace_s: dict[str, float] = {}
         self._named_nodes: list[SlurmNode] | None = None
@@ -52,12 +56,16 @@ class SlurmCommands:
 
     def placed(self) -> list[QueueEntry]:
         self._read_at = time.monotonic()
-        return self._queue(PLACED)
+        jobs = self._queue(PLACED)
+        self._running = [job for job in jobs if job.state != "CONFIGURING" and not job.ending]
+        return jobs
 
     def pending(self) -> list[QueueEntry]:
-        jobs = self._queue("PENDING")
+        # Nor does it count one as PENDING that waits after an expedited requeue.
+        states = "PENDING" + ",EXPEDITING" * (self._version() >= parsing.EXPEDITING_FROM)
+        jobs = [job for job in self._queue(states) if job.state == "PENDING"]
         # Only the short format has the excluded nodes, and only the long one the AdminComment.
-        lines = _run(*_SQUEUE, "--states=PENDING", "--format=%A|%x").splitlines() if jobs else []
+        lines = _run(*_SQUEUE, f"--states={states}", "--format=%A|%x").splitlines() if jobs else []
         with _reading("squeue"):
             excluded = dict(line.split("|", 1) for line in lines)
             return [
@@ -88,7 +96,12 @@ class SlurmCommands:
     def steps(self) -> list[JobStep]:
         with _reading("squeue"):
             rows = _table(_SQUEUE, parsing.STEP_COLUMNS, "--steps")
-            return list(filter(None, map(parsing.step, rows)))
+            listed = list(filter(None, map(parsing.step, rows)))
+            possible = self._version() >= parsing.STEP_MANAGERS_FROM
+            return listed + self._managed.read(self._running if possible else [])
+
+    def steps_unread(self) -> set[str]:
+        return self._managed.unread
 
     def nodes(self) -> list[SlurmNode]:
         if self._named_nodes is None:
@@ -115,7 +128,7 @@ class SlurmCommands:
             return parsing.reservations(_show("reservation"))
 
     def policy(self) -> Policy:
-        self._columns = ()  # Slurm may have been upgraded.
+        self._release = None  # Slurm may have been upgraded.
         config = _show("config")
         with _reading("scontrol"):
             enforced = parsing.enforces_budgets(config)
@@ -169,9 +182,11 @@ class SlurmCommands:
 
     def limit_step(self, step: JobStep, limit_min: int) -> None:
         self._update(StepId=f"{step.job}.{step.number}", TimeLimit=limit_min)
+        self._managed.note_limit(step, limit_min)
 
     def unlimit_steps(self, job: QueueEntry) -> None:
         self._update(StepId=job.id, TimeLimit="UNLIMITED")
+        self._managed.note_no_limits(job)
 
     def end_step(self, step: JobStep, limit_min: int) -> None:
         self.limit_step(step, limit_min)
@@ -183,10 +198,23 @@ class SlurmCommands:
             raise SlurmSilentError(f"what was read of Slurm is over {STALE_S:g} s old")
         _run("scontrol", "update", *(f"{key}={x}" for key, x in fields.items() if x is not None))
 
-    def _queue(self, states: str) -> list[QueueEntry]:
+    def _version(self) -> tuple[int, int]:
         with _reading("squeue"):
-            columns = self._columns = self._columns or parsing.job_columns(_run("squeue", "-V"))
+            release = self._release = self._release or parsing.release(_run("squeue", "-V"))
+        return release
+
+    def _queue(self, states: str) -> list[QueueEntry]:
+        columns = parsing.job_columns(self._version())
+        with _reading("squeue"):
             return list(map(parsing.any_job, _table(_SQUEUE, columns, f"--states={states}")))
+
+
+def _has_step_manager(job: QueueEntry) -> bool:
+    return " StepMgrEnabled=Yes" in _show("job", job.handle)
+
+
+def _steps_of(job: QueueEntry) -> list[JobStep]:
+    return parsing.shown_steps(job, _show("step", job.id))
 
 
 def _table(

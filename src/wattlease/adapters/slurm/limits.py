@@ -35,6 +35,8 @@ CHANGES_PER_PASS = 100
 REFUSALS = 3
 """After this many in a row, Slurm is taken to mean it."""
 RETRY_S = 60.0
+LEAST_KILL_WAIT_S = 120
+"""At a quarter of its speed, a job that is told to end then has Slurm's default of 30 s to save."""
 
 
 class Change(NamedTuple):
@@ -64,6 +66,10 @@ def why_unlendable(job: QueueEntry, view: SlurmView) -> str | None:
         f"ResvOverRun is under {least_min} minutes": (
             evicted and policy.reservation_overrun_s < LEAST_OVERTIME_S
         ),
+        "it is in a reservation, and ResvEpilog is not wattlease-slurm-prolog": (
+            evicted and not policy.has_our_epilog
+        ),
+        f"KillWait is under {LEAST_KILL_WAIT_S} seconds": policy.kill_wait_s < LEAST_KILL_WAIT_S,
     }
     return next((why for why, applies in causes.items() if applies), None)
 
@@ -142,9 +148,9 @@ class TimeLimits:
             if (_has_end(job, view) or steps_of[job.id] or job.id in self._noted)
             and not (job.preempted or job.unreadable or job.id in self._refused_at)
         ]
-        wanted = (
-            self._change(x, steps_of[x.id], raises.get(x.id), view, watching) for x in limited
-        )
+        # A loan is noted once, for a job and its steps together.
+        known = (job for job in limited if job.id not in view.steps_unread)
+        wanted = (self._change(x, steps_of[x.id], raises.get(x.id), view, watching) for x in known)
         changes = sorted(filter(None, wanted), key=lambda change: change.needed_by)
         for change in changes[:CHANGES_PER_PASS]:
             self._make(change, now)
@@ -235,7 +241,7 @@ class TimeLimits:
 
 def _is_budgeted(job: QueueEntry, policy: Policy) -> bool:
     return (
-        job.qos in policy.budgeted_qos
+        not policy.budgeted_qos.isdisjoint(job.each_qos)
         or job.account in policy.budgeted_accounts
         or not policy.budgeted_partitions.isdisjoint(job.partitions)
     )

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from itertools import islice
@@ -27,6 +28,8 @@ JOB_COLUMNS = (
 )
 EXCLUSIVE_FROM = (26, 5)
 """This release has the column `Exclusive`, and `OverSubscribe` reads NO for ordinary jobs too."""
+STEP_MANAGERS_FROM = (24, 5)
+EXPEDITING_FROM = (25, 11)
 NEXT_TASKS = 100
 """How many of an array's waiting tasks are looked at. More than a pass can give turns to."""
 STEP_COLUMNS = ("JobID", "StepID", "TimeLimit", "StartTime")
@@ -37,7 +40,12 @@ PROLOG_S = 300.0
 """Allowed for a `PrologSlurmctld` that has no timeout."""
 NO_TIMEOUT = 65_534
 
-_UP = re.compile(r"(idle|resv|plnd|mix|alloc|comp)[~#%+-]?")
+_UP = re.compile(r"(idle|resv|plnd|mix|alloc|comp|deg)[~#%+@?-]?")
+"""With `deg` or `?` one of its devices is drained, and with `@` it will reboot once it is idle."""
+_SHOWN_STEP = re.compile(
+    r"^StepId=(\S+)\.(\d+)(?:\+(\d+))? UserId=\S+ StartTime=(\d+) TimeLimit=(\S+)", re.MULTILINE
+)
+"""A step that is queued has no time of starting."""
 _LIMIT = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):\d+")
 _GRES_NAME = re.compile(r"(?:^|,)(?:gres[:/])?([A-Za-z]\w*)")
 _RESERVATION = re.compile(
@@ -51,13 +59,16 @@ _NO_LIMIT = (*_NO_TIME, "INVALID", "Partition_Limit")
 _BUDGET = re.compile(r"\bGrpWall=\d|\b(?:GrpTRESMins|MaxTRESMinsPJ)=\S*=\d")
 
 
-def job_columns(version: str) -> tuple[str, ...]:
-    """For the squeue that gives this answer to `--version`."""
+def release(version: str) -> tuple[int, int]:
+    """From squeue's answer to `--version`."""
     found = re.search(r"(\d+)\.(\d+)", version)
     if found is None:
         raise ValueError(f"{version.strip()!r} is no version")
-    newer = (int(found[1]), int(found[2])) >= EXCLUSIVE_FROM
-    return (*JOB_COLUMNS, "Exclusive") if newer else JOB_COLUMNS
+    return int(found[1]), int(found[2])
+
+
+def job_columns(release: tuple[int, int]) -> tuple[str, ...]:
+    return (*JOB_COLUMNS, "Exclusive") if release >= EXCLUSIVE_FROM else JOB_COLUMNS
 
 
 def rows(output: str, columns: Sequence[str], separator: str) -> Iterator[dict[str, str]]:
@@ -76,7 +87,7 @@ def job(row: dict[str, str]) -> QueueEntry:
         id=str(int(row["JobID"])),
         handle=row["JobArrayID"],
         het_id=row["HetJobID"],
-        state=row["State"],
+        state="PENDING" if row["State"] == "EXPEDITING" else row["State"],
         reason=row["Reason"],
         nodes=tuple(expand(row["NodeList"])) if row["NodeList"] else (),
         node_count=max(int(row["NumNodes"].partition("-")[0]), 1),  # `--nodelist=` gives 0.
@@ -129,6 +140,23 @@ def step(row: dict[str, str]) -> JobStep | None:
     if limit_min is None or not name[:1].isdigit():
         return None
     return JobStep(str(int(row["JobID"])), name, limit_min, _time(row["StartTime"]))
+
+
+def shown_steps(job: QueueEntry, shown: str) -> list[JobStep]:
+    """Those with limits, from `scontrol show step`, which gives all of a step's parts one name.
+
+    An array's own id selects the steps of all its tasks.
+    """
+    parts = defaultdict(list)
+    for owner, number, component, started_at, limit in _SHOWN_STEP.findall(shown):
+        if owner in (job.id, job.handle):
+            parts[number].append((component, _minutes(limit), int(started_at)))
+    return [
+        JobStep(job.id, f"{number}+{component or at}" if its[1:] else number, limit_min, started_at)
+        for number, its in parts.items()
+        for at, (component, limit_min, started_at) in enumerate(its)
+        if limit_min is not None
+    ]
 
 
 def node(line: str) -> SlurmNode:
@@ -206,7 +234,8 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
     own = re.findall(r"PartitionName=(\S+) .*\bOverTimeLimit=(\d+|UNLIMITED)", partitions)
     own_overtime_s = {name: _overrun_s(minutes) for name, minutes in own}
     sharing = re.findall(r"PartitionName=(\S+) .*\bOverSubscribe=(FORCE|YES):(\d+)", partitions)
-    dying_s = LIMIT_CHECK_S + _number(_setting(config, "KillWait"))
+    kill_wait_s = _number(_setting(config, "KillWait"))
+    dying_s = LIMIT_CHECK_S + kill_wait_s
     budgets = "\n".join(filter(_BUDGET.search, associations.splitlines()))
     qos = frozenset(re.findall(r"^QOS=(\S+)\(\d+\)", budgets, re.MULTILINE))
     partition_qos = re.findall(r"PartitionName=(\S+) .*\bQoS=(\S+)", partitions)
@@ -223,9 +252,9 @@ def policy(config: str, partitions: str, associations: str) -> Policy:
         overrun_s=max([overtime_s, *own_overtime_s.values()])
         + dying_s
         + _start_delay_s(config, partitions),
-        has_our_prolog=bool(
-            re.search(r"^PrologSlurmctld\S*\s*= .*wattlease", config, re.MULTILINE)
-        ),
+        has_our_prolog=_runs_our_script(config, "PrologSlurmctld"),
+        has_our_epilog=_runs_our_script(config, "ResvEpilog"),
+        kill_wait_s=kill_wait_s,
         kills_stragglers=bool(re.search(r"^WaitTime\s*= [1-9]", config, re.MULTILINE)),
         overtime_s=overtime_s,
         partition_overtime_s=own_overtime_s,
@@ -293,9 +322,14 @@ def _setting(config: str, name: str) -> str:
     return found[1]
 
 
+def _runs_our_script(config: str, name: str) -> bool:
+    return bool(re.search(rf"^{name}\S*\s*= .*wattlease", config, re.MULTILINE))
+
+
 def _start_delay_s(config: str, partitions: str) -> float:
     """Slurm moves a job's end by the time that its nodes took to boot, or its prolog to run."""
-    programs = set(re.findall(r"^(\w+)\S*\s*= /", config, re.MULTILINE))
+    # From 23.11 a prolog need not have a full path.
+    programs = set(re.findall(r"^(\w+)\S*\s*= (?!\(null\))\S", config, re.MULTILINE))
     boots_s = re.findall(r"\bResumeTimeout\s*= ?(\d+)", f"{config}\n{partitions}")
     prologs_s = re.findall(r"^Prolog(?:Epilog)?Timeout\s*= (\d+)", config, re.MULTILINE)
     boot_s = max(map(int, boots_s), default=0)

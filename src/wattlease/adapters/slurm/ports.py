@@ -54,6 +54,7 @@ class QueueEntry(Struct, frozen=True):
     user: str = ""
     account: str = ""
     qos: str = ""
+    """From 24.11 a waiting job may name several, with commas between."""
     comment: str = ""
     admin_comment: str = ""
     submitted_at: float = 0.0
@@ -66,6 +67,10 @@ class QueueEntry(Struct, frozen=True):
     def whole(self) -> str:
         """Names the job that Slurm starts and ends as one, with all its components."""
         return self.het_id or self.id
+
+    @property
+    def each_qos(self) -> list[str]:
+        return self.qos.split(",")
 
     @property
     def seniority(self) -> tuple[float, ...]:
@@ -160,6 +165,9 @@ class Policy(Struct, frozen=True):
     partition_overtime_s: dict[str, float] = field(default_factory=dict)
     """`OverTimeLimit`: the cluster's, and that of each partition which has its own."""
     has_our_prolog: bool = False
+    has_our_epilog: bool = False
+    """As `ResvEpilog`, by which slurmctld lends past a reservation's end with no adapter."""
+    kill_wait_s: float = 0.0
     kills_stragglers: bool = False
     """`WaitTime`: srun kills a step some time after its first task ends, by a timer of its own."""
     jobs_per_cpu: dict[str, int] = field(default_factory=dict)
@@ -219,7 +227,7 @@ class Policy(Struct, frozen=True):
         return gives_way and max(self.tiers.values(), default=0) > self.tier(job)
 
     def may_preempt(self, job: QueueEntry, victim: QueueEntry) -> bool:
-        if victim.qos in self.preempts_qos.get(job.qos, ()):
+        if any(victim.qos in self.preempts_qos.get(qos, ()) for qos in job.each_qos):
             return True
         gives_way = not self.preemptible_partitions.isdisjoint(victim.partitions)
         return gives_way and self.tier(job) > self.tier(victim)
@@ -248,7 +256,11 @@ class Slurm(Protocol):
     def script(self, job: QueueEntry) -> str:
         """Empty if it is no batch job."""
 
-    def steps(self) -> list[JobStep]: ...
+    def steps(self) -> list[JobStep]:
+        """Those of the jobs that `placed` last gave."""
+
+    def steps_unread(self) -> set[str]:
+        """The ids of the jobs whose steps that call may have left out."""
 
     def nodes(self) -> list[SlurmNode]: ...
 

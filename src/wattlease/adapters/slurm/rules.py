@@ -1,8 +1,6 @@
 """The site file's `[slurm]` table: a job's weight and workload, and how it may be paused."""
 
-import re
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from functools import lru_cache
 from math import inf
 from typing import Annotated, NamedTuple, cast
@@ -18,6 +16,7 @@ from wattlease.adapters.common.rules import (
     check_workloads,
     within_bounds,
 )
+from wattlease.adapters.slurm.comments import COMMENT, Wishes, read_comment
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
@@ -26,7 +25,6 @@ from wattlease.model.site import Site
 from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
-_COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 KEPT_RULES = 4096
 """Each pass asks for every job's rule several times, and most jobs have one of a few."""
 
@@ -64,13 +62,6 @@ def slurm_settings(site: Site) -> SlurmSettings:
     rules |= {f"slurm.qos.{name}": rule for name, rule in settings.qos.items()}
     check_workloads(rules, site)
     return settings
-
-
-def read_comment(comment: str) -> Rule:
-    """From a word such as `wattlease:pause=freeze,weight=2`. Raises `ValueError`."""
-    found = _COMMENT.search(comment)
-    pairs = [pair.partition("=") for pair in found[1].split(",")] if found else []
-    return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
 
 
 class JobRules:
@@ -141,12 +132,8 @@ class JobRules:
         return self.pause(job) != "never" and not gentler
 
     def complaint(self, job: QueueEntry) -> str | None:
-        """Why the job's comment is ignored."""
-        try:
-            self._comment(job.comment)
-        except ValueError as error:
-            return str(error)
-        return None
+        """What is left out of the job's comment, and why."""
+        return "; ".join(self._comment(job.comment).mistakes) or None
 
     def rule(self, job: QueueEntry) -> Rule:
         rule, counted = self._own_rule(job), self._counted.get(job.handle)
@@ -155,7 +142,7 @@ class JobRules:
         return msgspec.structs.replace(rule, **counted._asdict())
 
     def _own_rule(self, job: QueueEntry) -> Rule:
-        found = _COMMENT.search(job.comment)
+        found = COMMENT.search(job.comment)
         return self._kept_rule(job.partitions[:1], job.qos, found[0] if found else "")
 
     def _rule_of(self, partitions: tuple[str, ...], qos: str, comment: str) -> Rule:
@@ -165,13 +152,11 @@ class JobRules:
             rule = rule.under(settings.partitions.get(partition, Rule()))
         rule = rule.under(settings.qos.get(qos, Rule()))
         deepest = rule.least_run  # `KillWait` leaves a job its time to save in no deeper slices.
-        with suppress(ValueError):
-            rule = rule.under_owners(self._comment(comment), settings.max_comment_weight)
+        rule = rule.under_owners(self._comment(comment).rule, settings.max_comment_weight)
         if (rule.least_run or LEAST_RUN) < (deepest or LEAST_RUN):
             rule = msgspec.structs.replace(rule, least_run=deepest)
         # Slurm may tell any job to end, and a frozen one could not save before it was killed.
         return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 
-    def _comment(self, comment: str) -> Rule:
-        rule = read_comment(comment) if self._settings.comments else Rule()
-        return rule.checked(self._site)
+    def _comment(self, comment: str) -> Wishes:
+        return read_comment(comment if self._settings.comments else "", self._site)

@@ -32,6 +32,8 @@ class SlurmView:
     """When an accepted event, a reserve or a standing limit may slow jobs, as last heard."""
     kills_stragglers: Callable[[QueueEntry], bool] = lambda _: False
     """Whether a job's own `srun` would, by its `--wait`."""
+    steps_unread: Set[str] = frozenset()
+    """The ids of the jobs whose steps may be missing from `steps`."""
 
     def after(self, changes: Mapping[str, JobChange]) -> "SlurmView":
         """So that a later change in this pass keeps the notes that these have written."""
