@@ -1,4 +1,4 @@
-"""Work that a gang starts by ssh ends with the job. The sessions here are stand-ins for sshd's."""
+"""Work that a gang starts by ssh pauses and ends with the job. The sessions are stand-ins."""
 
 import json
 import os
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tests.runner.harness import eventually, exit_code, shell, stop
 from tests.runner.test_runner import record_of
 from wattlease.runner.settings import JobSettings, job_account
+from wattlease.runner.ssh_guests import find_guests, note_hosts
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
@@ -56,5 +57,54 @@ def test_a_session_ends_with_a_job_whose_keeper_and_agent_are_dead(yard, cgroups
         try:
             os.kill(record["keeper"][0], signal.SIGKILL)
             assert work.wait(30)
+        finally:
+            work.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+@pytest.mark.parametrize("cgroups", [True, False], ids=["cgroup", "signals"])
+@pytest.mark.parametrize("command", ["sleep 900", "true"])
+def test_sessions_are_paused_with_the_job_even_if_they_begin_meanwhile(yard, cgroups, command):
+    peer, runner = f"192.0.2.{20 + cgroups + 2 * len(command)}", yard.runner(cgroups=cgroups)
+    spec = shell(command, servers=2, pause="freeze")
+    runner.launch(replace(yard.start(spec), hosts=("127.0.0.1", peer)))
+    eventually(lambda: any(Path(json.loads(record_of(yard).read_text())["memory"]).rglob("hosts*")))
+    with ExitStack() as stack:
+
+        def session(name, source=peer):
+            ticks, uid = yard.results / name, job_account(JobSettings()).uid
+            script = f"while :; do echo >> {ticks}; sleep 0.02; done"
+            variables = {"SSH_CONNECTION": f"{source} 50000 192.0.2.1 22"}
+            child = stack.enter_context(
+                subprocess.Popen(script, shell=True, env=variables, user=uid)
+            )
+            stack.callback(child.kill)
+            eventually(ticks.exists)
+            return ticks
+
+        def runs(ticks):
+            runner.scan()
+            before = ticks.stat().st_size
+            time.sleep(0.3)
+            return ticks.stat().st_size > before
+
+        work, strangers = session("work"), session("strangers", "192.0.2.99")
+        runner.pause()
+        eventually(lambda: runner.pause() or not runs(work))
+        late = session("late")
+        eventually(lambda: runner.pause() or not runs(late))
+        assert runs(strangers) and not runs(work)
+        runner.resume()
+        eventually(lambda: runs(work) and runs(late))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+def test_on_a_real_server_a_session_to_localhost_is_the_jobs_too(tmp_path):
+    uid, hosts = 54_321, tmp_path / "hosts.json"
+    note_hosts(hosts, ("192.0.2.50",), uid)
+    variables = {"SSH_CONNECTION": "127.0.0.1 50000 127.0.1.1 22"}
+    with subprocess.Popen(["/bin/sleep", "900"], env=variables, user=uid) as work:
+        try:
+            assert [guest.pid for guest in eventually(lambda: find_guests(hosts))] == [work.pid]
         finally:
             work.kill()

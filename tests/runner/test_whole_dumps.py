@@ -63,19 +63,22 @@ class TestARankThatPrintsNone:
         gang[0].save(2, hold=False)
         assert [os.listdir(snapshot(runner, 2).folder) for runner in gang] == [["state"]] * 2
 
-    def test_one_more_of_its_numbered_outputs_is_no_sign_of_a_save(self, yard):
-        body = "listen(); rank and save('frame-9'); wait(); save('frame-10' if rank else 'state')"
-        gang = tell(yard, job(yard, body, servers=2))
-        assert all(snapshot(runner, 1) for runner in gang)
-
-    def test_the_gangs_second_dump_shows_that_it_has_no_state(self, yard):
+    def test_later_dumps_do_not_show_that_it_has_no_state_since_its_own_may_all_fail(self, yard):
         gang = never_told(yard, servers=2)
-        dump(yard, "a", 100)
-        gang[0].save(1, hold=False)
-        assert refusal(gang[1], 1)
-        dump(yard, "a", 200)
-        gang[0].save(2, hold=False)
-        assert [os.listdir(snapshot(runner, 2).folder) for runner in gang] == [["state"], []]
+        for number in (1, 2, 3):
+            dump(yard, "a", 100 * number)
+            gang[0].save(number, hold=False)
+            assert f"{SAVERS_VARIABLE}=N" in refusal(gang[1], number)
+
+    @pytest.mark.parametrize("wrapper", [MAPS_THE_CODE, MAPS_THE_CODE.replace("exit 0", "exit 85")])
+    def test_a_first_save_that_fails_behind_a_wrapper_gives_no_checkpoint(self, yard, wrapper):
+        gang = tell(yard, job(yard, "listen(); wait(); rank and 1 / 0; save()", wrapper, servers=2))
+        assert fails_its_check(gang[1]) and gang[0].snapshot(1) is None
+
+    def test_nor_is_its_gang_resumed_if_somebody_else_has_told_it_to_save(self, yard):
+        gang = yard.launch_gang(job(yard, "print('ready'); rank or save()", servers=2))
+        assert fails_its_check(gang[1]) and "prints none" in scan(gang[1]).cause
+        assert starts(gang[0], 1)
 
     @pytest.mark.parametrize(
         ("ending", "wrapper"),
@@ -119,11 +122,11 @@ class TestARankThatPrintsNone:
         [
             ("sys.exit(rank)", {SAVERS_VARIABLE: "1"}),
             ("rank and os.abort()", {SAVERS_VARIABLE: "1"}),
-            ("sys.exit(85)", {}),
-            ("save('timings')", {}),
+            ("sys.exit(85)", {SAVERS_VARIABLE: "1"}),
+            ("rank and save('timings')", {SAVERS_VARIABLE: "1"}),
         ],
     )
-    def test_a_worker_may_end_with_an_error_or_as_every_rank_does(self, yard, ending, env):
+    def test_a_worker_may_end_in_any_way(self, yard, ending, env):
         no_core = "import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0))"
         body = f"{no_core}; listen(); wait(); rank or save(); {ending}"
         gang = tell(yard, replace(job(yard, body, servers=2), env=env))

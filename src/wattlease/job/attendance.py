@@ -23,7 +23,7 @@ from wattlease.job.mailbox import (
 )
 from wattlease.job.seats import Seat, local_place
 from wattlease.job.status_writer import StatusWriter
-from wattlease.job.stuck_saves import STUCK_S, STUCK_VARIABLE, ending_if_stuck
+from wattlease.job.stuck_saves import STUCK_VARIABLE, ending_if_stuck, patience_s
 from wattlease.job.wait_flag import WaitFlag
 
 POLL_S = 0.05
@@ -80,7 +80,10 @@ class GangMember:
         self.links = LinkRules(environment)
         self.status = self.mailbox.read_earlier_status()
         self._steps = environment["WATTLEASE_PAUSE"] == "step"
-        self._stuck_s = float(environment.get(STUCK_VARIABLE, STUCK_S))
+        stated = environment.get(STUCK_VARIABLE)
+        self._stuck_s = None if stated is None else float(stated)
+        self._longest_save_s: float | None = None
+        """Until the slowest rank had returned."""
         local_rank, local_size = place = local_place(environment)
         self.seat = Seat(self.mailbox.outbox, place)
         self._speaks = local_rank == 0
@@ -255,10 +258,14 @@ class GangMember:
             self.fail(number, unready)
             return
         # Even if it is unready, since the other ranks may wait for this one inside `save`.
+        began = time.monotonic()
         raised = _failure(partial(_write, folder, save))
         cause = unready or raised
-        with ending_if_stuck(cause, partial(self._report_failure, number, cause), self._stuck_s):
+        stuck_s = patience_s(self._longest_save_s) if self._stuck_s is None else self._stuck_s
+        with ending_if_stuck(cause, partial(self._report_failure, number, cause), stuck_s):
             failed = self.on_any_rank(bool(cause))
+        if not failed:
+            self._longest_save_s = max(self._longest_save_s or 0.0, time.monotonic() - began)
         if self._speaks and not failed:
             cause = _failure(partial(self.links.make_portable, folder))
             cause = cause or _failure(partial(hard_links.detach, folder))

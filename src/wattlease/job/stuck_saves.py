@@ -3,7 +3,7 @@
 If a `save` raises before a collective of the program's own, the other ranks wait in that
 collective, from which no library can call them back. They look just like ranks that are still
 writing, and ending those would cost the work since the last checkpoint. So the rank that raised
-waits for as long as the leader ever waits for a save, and only then fails the gang.
+waits for far longer than the gang's saves have taken, and only then fails the gang.
 """
 
 import os
@@ -14,12 +14,23 @@ from contextlib import contextmanager, suppress
 from wattlease.job.mailbox import say
 
 STUCK_S = 600.0
+"""As long as the leader ever waits for a save."""
+LEAST_STUCK_S = 30.0
+SAVES_WAITED = 10
+"""A throttle can make a save four times as slow, and a cap twice."""
 STUCK_VARIABLE = "WATTLEASE_STUCK_SAVE_S"
 STUCK_SAVE = 124
 """The exit code, which is that of `timeout`."""
 LOOK_S = 0.1
 """Time is counted in looks, so a freeze counts as one look, and slices only as they run."""
 LOOKS_BEFORE_TELLING = 20
+
+
+def patience_s(longest_save_s: float | None) -> float:
+    """With None, the gang has yet to finish a save, and nothing shows how long one takes."""
+    if longest_save_s is None:
+        return STUCK_S
+    return min(max(SAVES_WAITED * longest_save_s, LEAST_STUCK_S), STUCK_S)
 
 
 @contextmanager

@@ -29,7 +29,7 @@ class DumpCopier:
         self._files, self._read, self._gang, self._clock = files, read, gang, clock
         self._independent = bool(start.spec.on_exit and start.spec.on_exit.independent)
         self._mapped = MappedDumps(files, read, clock)
-        self.stateless = StatelessRanks(gang, files, start)
+        self.stateless = StatelessRanks(gang, start)
         self._began_with_s = self._work_s = start.progress_s
 
     def work_s(self) -> float:
@@ -39,7 +39,6 @@ class DumpCopier:
     def prepare_for_order(self) -> None:
         """The program is about to be told to save. See that a save that is cut short will show."""
         self._mapped.sync()
-        self.stateless.note_order()
 
     def copy(self, folder: Path, floor: float, stopped_at: CheckResult | None) -> CheckResult:
         """Gives what the check says of the copy, or raises. Every rank must call it.

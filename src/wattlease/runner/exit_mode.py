@@ -196,7 +196,8 @@ class ExitMode:
         finished = reading.progress == DONE
         if member.on_any_rank(finished) and not rule.independent:
             return 0  # Ranks that work in step finish together, and often only one has the result.
-        if cause := objection(reading, self._floor, rule.independent, member):
+        doubt = self._copier.stateless.doubt_of_exit(reading, 0)
+        if cause := objection(reading, self._floor, rule.independent, member) or doubt.why:
             say(f"it exited with 0, but {cause}")
             return CHECK_FAILED
         if not member.on_any_rank(not finished):

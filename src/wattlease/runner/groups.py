@@ -14,6 +14,7 @@ from wattlease.job.mailbox import FOLDER_VARIABLE
 from wattlease.runner import marks, procfs, stop_signals
 from wattlease.runner.own_stops import OwnStops
 from wattlease.runner.procfs import Process
+from wattlease.runner.ssh_guests import find_guests
 
 STOP_PASSES = 4
 
@@ -36,6 +37,9 @@ class Group(ABC):
     def has_lost_its_keeper(self) -> bool:
         """Another scheduler's job never had one."""
         return False
+
+    def take_in_guests(self, hosts: Path) -> None:  # noqa: B027
+        """Look for sessions that its gang has opened by ssh. Another scheduler sees to its own."""
 
 
 class Freezers(NamedTuple):
@@ -104,8 +108,12 @@ class SignalledGroup(Group):
 class Family(SignalledGroup):
     """The keeper's descendants. It adopts orphans, so even a daemon stays among them."""
 
-    def __init__(self, keeper: tuple[int, int], folder: Path, owner: str = "") -> None:
+    def __init__(
+        self, keeper: tuple[int, int], folder: Path, owner: str = "", hosts: Path | None = None
+    ) -> None:
+        """With `hosts`, the sessions that its gang has opened by ssh are members too."""
         super().__init__()
+        self._hosts = hosts
         self._keeper = keeper
         self._folder = folder
         self._owner = owner
@@ -116,7 +124,15 @@ class Family(SignalledGroup):
     def has_lost_its_keeper(self) -> bool:
         return self._keeper != (0, 0) and procfs.look_again(*self._keeper) is None
 
+    def take_in_guests(self, hosts: Path) -> None:
+        if self._stopped and find_guests(hosts, {process.pid for process in self._stopped}):
+            self._stopped = []  # The next freeze then looks for all its members again.
+
     def members(self) -> list[Process]:
+        own = self._own()
+        return own + (find_guests(self._hosts, {x.pid for x in own}) if self._hosts else [])
+
+    def _own(self) -> list[Process]:
         table = procfs.everything()
         if procfs.look_again(*self._keeper):
             return procfs.descendants([self._keeper[0]], table)
@@ -161,6 +177,12 @@ class Cgroup(Group):
 
     def has_lost_its_keeper(self) -> bool:
         return "populated 0" in self._read(self.keeper / "cgroup.events")
+
+    def take_in_guests(self, hosts: Path) -> None:
+        members = self.job / "cgroup.procs"
+        for guest in find_guests(hosts, set(map(int, self._read(members).split()))):
+            with suppress(OSError):  # It has ended, or is not ours to move.
+                members.write_text(str(guest.pid), "ascii")
 
     def frozen(self) -> bool:
         return "1" in self._read(self.job / "cgroup.freeze")

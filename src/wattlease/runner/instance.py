@@ -15,7 +15,7 @@ from wattlease.runner.pods import NodePods
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.slicing import Slicing
 from wattlease.runner.slurm import SlurmJob
-from wattlease.runner.ssh_guests import kill_guests
+from wattlease.runner.ssh_guests import GuestWatch, kill_guests
 from wattlease.runner.state_folder import read_ended
 from wattlease.system import clock
 
@@ -35,7 +35,7 @@ def _group_of(record: InstanceRecord, folder: RankFolder, server: str) -> Group:
         return SlurmJob(record.external, server, folder.note, folder.read_tenants)
     if record.cgroup is not None:
         return Cgroup(Path(record.cgroup))
-    return Family(record.keeper, folder.folder, record.owner)
+    return Family(record.keeper, folder.folder, record.owner, folder.hosts)
 
 
 class Instance:
@@ -45,6 +45,7 @@ class Instance:
         self.record = record
         self.folder = folder
         self.group = group_of(record, folder, server)
+        self._guests = GuestWatch(folder.hosts, self.group.take_in_guests)
         self._calendar = calendar
         self._slicing = Slicing(folder)
         self._slices = self._slicing.read()
@@ -62,6 +63,7 @@ class Instance:
             self._slicing.attend(wake=True)
         if self.record.pause != "freeze":
             return False
+        self._guests.look()
         while True:
             wanted = self.folder.paused.exists()
             frozen = wanted and self.group.freeze()
@@ -98,6 +100,7 @@ class Instance:
         """None if a reboot ended it. Its keeper leaves the exit code in `note` as well."""
         record, folder = self.record, self.folder
         stopping = folder.stopping.exists()
+        self._guests.look()  # Its gang may use this server though its own command has ended.
         # In this order, since the keeper writes the code before it ends.
         gone = not (stopping or folder.exit.exists() or self.group.alive())
         exit_code = None if stopping else folder.read_exit_code()

@@ -53,6 +53,15 @@ def everything() -> list[Process]:
     return [process for process in found if process is not None]
 
 
+def owned_by(uid: int) -> list[int]:
+    """The pids of an account's processes, with no need to read the process table."""
+    pids = []
+    for entry in os.scandir("/proc"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            pids += [int(entry.name)] if entry.name.isdigit() and entry.stat().st_uid == uid else []
+    return pids
+
+
 def descendants(roots: Iterable[int], table: list[Process]) -> list[Process]:
     """Parents come before their children."""
     children = defaultdict(list)

@@ -2,13 +2,14 @@
 
 ssh passes on none of the job's marks. But a server runs one job at a time, so a session of the
 job's account that came from one of the gang's servers, with no terminal, is taken to be the job's.
+It is paused, throttled and ended with the rank.
 """
 
 import ipaddress
 import os
 import signal
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,11 +17,17 @@ import msgspec
 from msgspec import Struct
 
 from wattlease.job.mailbox import replace_file
+from wattlease.model.trials import is_loopback
 from wattlease.runner import procfs
 from wattlease.runner.procfs import Process
+from wattlease.system import clock
 
 PASSES = 4
 """A process may fork before it is killed. Sessions that keep coming must not hold up a stop."""
+LOOK_S = 0.5
+"""A new session runs freely for up to this long, beside a rank that is paused or throttled."""
+OWN_ADDRESSES = frozenset(("127.0.0.1", "::1"))
+"""Where a session comes from after `ssh localhost`, or on Debian `ssh $(hostname)`."""
 
 
 class Hosts(Struct, frozen=True):
@@ -30,9 +37,23 @@ class Hosts(Struct, frozen=True):
     """The connections whose sessions were there before the rank. Their children are not its."""
 
 
+class GuestWatch:
+    """Each look lists the server's processes, so it is not made at every call."""
+
+    def __init__(self, hosts: Path, take_in: Callable[[Path], None]) -> None:
+        self._hosts, self._take_in, self._due = hosts, take_in, 0.0
+
+    def look(self) -> None:
+        if clock.now() >= self._due:
+            self._due = clock.now() + LOOK_S
+            self._take_in(self._hosts)
+
+
 def note_hosts(file: Path, names: tuple[str, ...], uid: int) -> None:
     """It may wait on a name server, so a thread of the keeper calls it, and not the agent."""
     addresses = frozenset(address for name in names for address in _addresses(name))
+    if os.geteuid() == 0 and not any(map(is_loopback, names)):
+        addresses |= OWN_ADDRESSES
     if addresses and (keeper := procfs.look(os.getpid())):
         older = (each for each in procfs.everything() if each.started < keeper.started)
         earlier = frozenset(_connection(each, Hosts(uid, addresses)) for each in older)
@@ -40,17 +61,24 @@ def note_hosts(file: Path, names: tuple[str, ...], uid: int) -> None:
             replace_file(file, msgspec.json.encode(Hosts(uid, addresses, earlier)))
 
 
-def kill_guests(file: Path) -> None:
-    """With their descendants. It reads the whole process table."""
+def find_guests(file: Path, known: Container[int] = ()) -> list[Process]:
+    """With their descendants, but for the pids that are `known` to be the rank's already."""
     try:
         hosts = msgspec.json.decode(file.read_bytes(), type=Hosts)
     except (OSError, ValueError):
-        return
+        return []
+    owned = (procfs.look(pid) for pid in procfs.owned_by(hosts.uid) if pid not in known)
+    if not (found := [each for each in owned if each and _connection(each, hosts)]):
+        return []
+    below = procfs.descendants((each.pid for each in found), procfs.everything())
+    return list({each.pid: each for each in found + below}.values())
+
+
+def kill_guests(file: Path) -> None:
     for _ in range(PASSES):
-        table = procfs.everything()
-        if not (found := [each for each in table if _connection(each, hosts)]):
+        if not (found := find_guests(file)):
             return
-        procfs.send(found + procfs.descendants((x.pid for x in found), table), signal.SIGKILL)
+        procfs.send(found, signal.SIGKILL)
 
 
 def _connection(process: Process, hosts: Hosts) -> str:
