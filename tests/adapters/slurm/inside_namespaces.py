@@ -1,6 +1,7 @@
 """Tests with real Slurm daemons. `test_real_slurm.py` runs them."""
 
 import os
+import pwd
 import re
 import shlex
 import shutil
@@ -234,7 +235,7 @@ def test_a_heterogeneous_step_outlasts_its_limit_until_an_adapter_sees_that_it_h
     world.run(2)
     assert world.registered() == [(f"slurm:{job}", "g1", "g2", "slice")]
     slurm.wait_for("FAILED", witness, timeout_s=60 + CHECK_S)
-    assert slurm.run("squeue", "--steps", "-ho%i").count(f"{job}.0+") == 2
+    assert slurm.run("squeue", "--steps", "-ho%i").count(f"{job}.0") == 2
     # The step is given the time that no adapter watched, so the wait for its end is cut short.
     [step] = commands.steps()
     commands.end_step(step, 1)
@@ -516,7 +517,11 @@ def test_so_is_one_whose_batch_script_does_not_show_that(yard):
     step, jobs = "sh -c 'echo begun; sleep 900' --wait=5", []
     for srun in ("srun --wait=30", "srun -lW 30", "SLURM_WAIT=30 srun", "SLURM_WAIT=30 srun -W0"):
         (inner := yard.folder / f"inner-{len(jobs)}.sh").write_text(f"{srun} {step}", "utf-8")
-        options = "--ntasks=2", "--uid=nobody", "--comment=wattlease:weight=0.5"
+        options = (
+            "--ntasks=2",
+            f"--uid={pwd.getpwnam('nobody').pw_uid}",
+            "--comment=wattlease:weight=0.5",
+        )
         jobs.append(slurm.submit(f"sh {inner}", *options))
     eventually(lambda: all("begun" in slurm.output(job) for job in jobs), 60)
     world = OnRealSlurm()

@@ -144,3 +144,10 @@ def test_a_job_that_names_several_qos_is_asked_for_at_their_worst():
     world.slurm.add(1, qos="normal,trial")
     world.run()
     assert world.cluster.asked[0][-1] == "full speed"
+
+
+@pytest.mark.parametrize("names", [("1.0+0", "1.0+1"), ("1.0", "1.0")])
+def test_the_parts_of_a_heterogeneous_step_are_told_apart_whether_or_not_squeue_does(names):
+    row = {"JobID": "1", "TimeLimit": "3:00", "StartTime": "70"}
+    steps = parsing.steps(row | {"StepID": name} for name in (*names, "1.batch"))
+    assert [step.name for step in steps] == ["0+0", "0+1"]

@@ -95,8 +95,7 @@ class SlurmCommands:
 
     def steps(self) -> list[JobStep]:
         with _reading("squeue"):
-            rows = _table(_SQUEUE, parsing.STEP_COLUMNS, "--steps")
-            listed = list(filter(None, map(parsing.step, rows)))
+            listed = parsing.steps(_table(_SQUEUE, parsing.STEP_COLUMNS, "--steps"))
             possible = self._version() >= parsing.STEP_MANAGERS_FROM
             return listed + self._managed.read(self._running if possible else [])
 

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import islice
 
@@ -43,7 +43,7 @@ NO_TIMEOUT = 65_534
 _UP = re.compile(r"(idle|resv|plnd|mix|alloc|comp|deg)[~#%+@?-]?")
 """With `deg` or `?` one of its devices is drained, and with `@` it will reboot once it is idle."""
 _SHOWN_STEP = re.compile(
-    r"^StepId=(\S+)\.(\d+)(?:\+(\d+))? UserId=\S+ StartTime=(\d+) TimeLimit=(\S+)", re.MULTILINE
+    r"^StepId=(\S+)\.(\S+) UserId=\S+ StartTime=(\d+) TimeLimit=(\S+)", re.MULTILINE
 )
 """A step that is queued has no time of starting."""
 _LIMIT = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):\d+")
@@ -134,29 +134,29 @@ def next_tasks(job: QueueEntry) -> list[QueueEntry]:
     return [replace(job, handle=f"{array}_{task}") for task in tasks]
 
 
-def step(row: dict[str, str]) -> JobStep | None:
-    """None if it has no limit of its own."""
-    name, limit_min = row["StepID"].rpartition(".")[2], _minutes(row["TimeLimit"])
-    if limit_min is None or not name[:1].isdigit():
-        return None
-    return JobStep(str(int(row["JobID"])), name, limit_min, _time(row["StartTime"]))
+def steps(rows: Iterable[dict[str, str]]) -> list[JobStep]:
+    """Those that have limits of their own. Newer releases give all of a step's parts one name."""
+    parts = defaultdict(list)
+    for row in rows:
+        number, _, component = row["StepID"].rpartition(".")[2].partition("+")
+        if number.isdecimal():
+            parts[str(int(row["JobID"])), number].append((component, row))
+    return [
+        JobStep(job, name, limit_min, _time(row["StartTime"]))
+        for (job, number), its in parts.items()
+        for at, (component, row) in enumerate(its)
+        if (limit_min := _minutes(row["TimeLimit"])) is not None
+        for name in [f"{number}+{component or at}" if component or its[1:] else number]
+    ]
 
 
 def shown_steps(job: QueueEntry, shown: str) -> list[JobStep]:
-    """Those with limits, from `scontrol show step`, which gives all of a step's parts one name.
-
-    An array's own id selects the steps of all its tasks.
-    """
-    parts = defaultdict(list)
-    for owner, number, component, started_at, limit in _SHOWN_STEP.findall(shown):
-        if owner in (job.id, job.handle):
-            parts[number].append((component, _minutes(limit), int(started_at)))
-    return [
-        JobStep(job.id, f"{number}+{component or at}" if its[1:] else number, limit_min, started_at)
-        for number, its in parts.items()
-        for at, (component, limit_min, started_at) in enumerate(its)
-        if limit_min is not None
-    ]
+    """From `scontrol show step`. An array's own id selects the steps of all its tasks."""
+    return steps(
+        {"JobID": job.id, "StepID": name, "StartTime": started_at, "TimeLimit": limit}
+        for owner, name, started_at, limit in _SHOWN_STEP.findall(shown)
+        if owner in (job.id, job.handle)
+    )
 
 
 def node(line: str) -> SlurmNode:
