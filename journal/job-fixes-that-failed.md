@@ -13,6 +13,10 @@ What could be saved is the work, by calling `save` again on the rank that raised
 
 The library cannot tell the first row from the third, so a retry can give a wrong result where today there is only lost time.
 
+The wait has since been shortened where there is evidence: ten times the gang's longest save, and at least 30 s. That costs work only if a peer is that slow in the very save in which another raises.
+An instance's first save has no such evidence, and still waits for 10 minutes. Idle peers are no evidence either: one that waits for remote storage is idle too, and one that waits in NCCL spins.
+The work is lost in both cases. A peer that is inside a collective cannot be called back, and its next collective would meet the one that it left.
+
 ## A program whose handler does not save
 
 The rule that was tried: tell an unproven program only in its first seconds, and otherwise only copy its own dumps. The twin that only exits then lost nothing.

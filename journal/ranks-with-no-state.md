@@ -19,3 +19,10 @@ So is one that differs only by its numbers from a file that was there before the
 
 **What is left.** A rank with state that exits with an error in its first save, before it has written a byte, looks in every way like a worker whose connection was reset. So does one whose
 wrapper hides that it was killed at that point. The manual asks for a `--resume` that fails when it finds no state.
+
+## The evidence was dropped
+
+What was left gave a wrong result with default settings and one fault, so the first option was taken after all: only `WATTLEASE_SAVING_RANKS` makes a rank a worker. A gang with workers that does not set it loses its first minute, is never told again, and is told why.
+To read the hidden exit code would not have been enough, since a program can catch its own error and exit with 0.
+
+Two more ways to the same wrong result went with it. A rank whose own dumps all failed passed for a worker at the gang's second dump. And a gang that exited with 0 by itself, with one rank's save missing, was resumed with no test at all.

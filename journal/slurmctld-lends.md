@@ -16,7 +16,7 @@ For the same reason it cannot go by the holds, which begin before those jobs are
 
 **Reserves and standing limits** are [in the note too](bugs/firing-with-no-adapter-kills-jobs.md). The script cannot see a firing, so it lends their whole periods, but never so far that the job would reach the next event or period.
 
-**Still open.** A step that begins in the outage, a lapsed lease, and a reservation's end. For the last, these were weighed and not built:
+**Still open.** A step that begins in the outage, and a lapsed lease. A reservation's end [has since been mended](newer-slurm.md#a-reservations-end-with-no-adapter), after these were weighed and not built:
 
 | option | why not |
 | --- | --- |
