@@ -18,6 +18,7 @@ import numpy as np
 from wattlease.control.arrays import Floats
 from wattlease.control.frozen import freeze
 from wattlease.control.ramp.claims import TIMED_SHARES, Course
+from wattlease.model.lever import SLOPE_S, SLOPE_STEPS
 from wattlease.model.timing import LeaseTime
 
 SLOTS = 40
@@ -35,6 +36,11 @@ class Settling(NamedTuple):
 
     step_s: float
     cap_s: float
+    slope_s: float = SLOPE_S
+
+    @property
+    def longest_s(self) -> float:
+        return max(self.cap_s, self.slope_s * (1 - 1 / SLOPE_STEPS) + self.step_s, self.slope_s)
 
 
 class Forecast:
@@ -57,8 +63,7 @@ class Forecast:
     def shares(self, earliest: LeaseTime, latest: LeaseTime) -> Floats:
         """By course, case and window: the most that lands, of a rise that begins between these."""
         first, last = self._slots_until(earliest), ceil(latest / self._slot_s) - self._slot
-        step, cap = (ceil(each_s / self._slot_s - 1e-9) for each_s in self.settling)
-        shares = _shares(last - first, step, cap)
+        shares = _shares(last - first, *(ceil(s / self._slot_s - 1e-9) for s in self.settling))
         if first > 0:
             return np.pad(shares, ((0, 0), (0, 0), (first, 0)))
         return shares[:, :, -first:]
@@ -73,7 +78,7 @@ class Forecast:
 
     def assume_spent(self, most_w: float, until: LeaseTime, late_s: float) -> None:
         """Book what may still land of rises that filled every window, and were ordered by then."""
-        landed_at = until + max(self.settling) + late_s * (np.arange(CASES) != USUAL)
+        landed_at = until + self.settling.longest_s + late_s * (np.arange(CASES) != USUAL)
         last = np.ceil(landed_at / self._slot_s)[:, None] - self._slot + SLOTS
         spent_w = np.clip(last - np.arange(last.max()), 0, SLOTS) * (most_w / SLOTS)
         booked_w = widened(self.booked_w, spent_w.shape[1])[:, : spent_w.shape[1]]
@@ -105,17 +110,21 @@ def landing_w(by_course_w: Floats, shares: Floats) -> Floats:
 
 
 @lru_cache(maxsize=256)
-def _shares(late: int, step: int, cap: int) -> Floats:
+def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     """`Forecast.shares` for a rise that begins within `late` slots from now. All are in slots."""
-    ends = np.arange(late + max(step, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
+    ends = np.arange(late + max(step + slope, ceil(max(TIMED_SPEEDS) * cap)) + SLOTS + 1)
     # How long before each window opens the rise began, if it began as late as it may.
     begun = ends - SLOTS - late * (np.arange(CASES) != USUAL)[:, None]
     shares = np.empty((len(Course), CASES, len(ends)))
     shares[Course.STEP] = 1 - np.clip(begun / max(step, 1), 0, 1)
     shares[Course.UNORDERED_STEP] = shares[Course.STEP].max(axis=0)
     shares[Course.CAP] = 1 - np.clip(begun / max(cap, 1), 0, 1)
-    for course, usual in TIMED_SHARES.items():
-        timed = np.ceil(np.array((usual, *TIMED_SPEEDS)) * cap)[:, None]
-        inside = np.minimum(np.minimum(ends, timed - begun), np.minimum(timed, SLOTS)).clip(0)
-        shares[course] = np.where(timed > 0, inside / timed.clip(1), begun <= 0)
+    timed = {x: np.ceil(np.array((own, *TIMED_SPEEDS)) * cap) for x, own in TIMED_SHARES.items()}
+    for course, by_case in (timed | {Course.SLOPE: np.full(CASES, slope)}).items():
+        slots = by_case[:, None]
+        # A throttle that is slower than a slope's steps trails behind them.
+        trails = max(step - slope // SLOPE_STEPS, 0) * (course == Course.SLOPE)
+        inside = np.minimum(np.minimum(ends, slots + trails - begun), np.minimum(slots, SLOTS))
+        inside = inside.clip(0)
+        shares[course] = np.where(slots > 0, inside / slots.clip(1), begun <= 0)
     return freeze(shares)
