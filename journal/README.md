@@ -179,6 +179,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 ## Clients and security
 
+- [as-in-a-shell](as-in-a-shell.md): what a job gets that a login gets; work started by ssh; no shared account unasked.
 - [users](users.md): jobs belong to accounts; the memory limit.
 - [online-rotation](online-rotation.md): the cluster carries sealed keys.
 - [request-lanes](request-lanes.md): each kind of request has a bounded share of the leader's time.
@@ -204,6 +205,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
 - [slow-failures](slow-failures.md): a job that always fails, a `save` that strands its peers, and an agent whose disk is dead.
 - [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
+- [newer-slurm](newer-slurm.md): step managers, and what else running on 26.11 showed; KillWait; a reservation's end.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.
 - [dsx-replays](dsx-replays.md): what a message with a reused signature may do by default.

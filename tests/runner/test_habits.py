@@ -17,7 +17,7 @@ from tests.runner.harness import (
     shell,
     snapshot,
 )
-from wattlease.model.jobs import ExitCheckpoint, JobSpec
+from wattlease.model.jobs import SAVERS_VARIABLE, ExitCheckpoint, JobSpec
 
 PROGRAM = """
 import mmap, os, signal, socket, sys, time
@@ -59,6 +59,11 @@ def job(yard, body, wrapper="exec PROGRAM", files=("state",), servers=1, check=N
     rule = rule if "stop_file" in rule else {"signal": "USR1"} | rule
     rule = ExitCheckpoint(files, rule.pop("resume", command), check=check, **rule)
     return JobSpec("w", command, servers, checkpoint="exit", on_exit=rule)
+
+
+def with_a_worker(yard, body, *more, **options):
+    """A gang of two, of which only rank 0 has state."""
+    return replace(job(yard, body, *more, servers=2, **options), env={SAVERS_VARIABLE: "1"})
 
 
 def tell(yard, spec, hold=False, word="ready"):
@@ -113,7 +118,7 @@ def test_a_monitor_that_logs_into_the_kept_files_is_killed(yard, monitor):
 @pytest.mark.full
 def test_a_monitor_is_killed_on_a_rank_that_writes_nothing(yard):
     body = "listen(); wait(); rank or save(); os._exit(0)"
-    gang = tell(yard, job(yard, body, "sleep 999 & exec PROGRAM", servers=2), hold=True)
+    gang = tell(yard, with_a_worker(yard, body, "sleep 999 & exec PROGRAM"), hold=True)
     assert kept(gang[0]) == "saved" and snapshot(gang[1], 1)
 
 
@@ -458,7 +463,7 @@ class TestAGangWithARankThatWritesNothing:
     @pytest.mark.parametrize("link", ["", CONNECT], ids=["no socket", "TCP"])
     def test_a_worker_is_resumed_with_the_rest(self, yard, link):
         body = f"{link}\nlisten(); wait(); time.sleep(1.5) if rank else save()"
-        gang = tell(yard, job(yard, body, servers=2))
+        gang = tell(yard, with_a_worker(yard, body))
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_rank_that_has_finished_is_not_run_again(self, yard):
@@ -475,13 +480,13 @@ class TestAGangWithARankThatWritesNothing:
     @pytest.mark.full
     def test_a_worker_that_first_ends_a_long_task_is_resumed(self, yard):
         gang = tell(
-            yard, job(yard, "listen(); wait(); time.sleep(6) if rank else save()", servers=2)
+            yard, with_a_worker(yard, "listen(); wait(); time.sleep(6) if rank else save()")
         )
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_worker_that_removes_its_lock_is_resumed(self, yard):
         body = "save('lock'); listen(); wait(); os.unlink('lock') if rank else save()"
-        gang = tell(yard, job(yard, body, files=("*",), servers=2))
+        gang = tell(yard, with_a_worker(yard, body, files=("*",)))
         assert all(snapshot(runner, 1) and starts(runner, 2) for runner in gang)
 
     def test_a_rank_with_nothing_new_to_write_is_resumed(self, yard):

@@ -15,6 +15,7 @@ from tests.runner.test_habits import (
     needing,
     starts,
     tell,
+    with_a_worker,
 )
 
 pytestmark = pytest.mark.full
@@ -33,7 +34,7 @@ def test_idle_workers_that_inherited_the_handler_do_not_hold_up_the_save(yard):
 
 def test_a_monitor_that_is_no_script_is_killed_on_a_rank_that_writes_nothing(yard):
     body = "import subprocess; subprocess.Popen(['tail', '-f', '/dev/null']); listen(); wait()"
-    gang = tell(yard, job(yard, f"{body}; rank or save(); os._exit(0)", servers=2), hold=True)
+    gang = tell(yard, with_a_worker(yard, f"{body}; rank or save(); os._exit(0)"), hold=True)
     assert snapshot(gang[1], 1) and kept(gang[0]) == "saved"
 
 
@@ -90,7 +91,7 @@ def test_a_rank_that_finishes_gets_no_other_killed_that_never_heard_the_order(ya
 def test_a_rank_that_ignores_its_gangs_order_is_killed_and_the_gang_stays(yard, hasten):
     hasten("telling.DEADLINE_S = 5")
     body = "listen(); wait(); time.sleep(999) if rank else save()"
-    gang = tell(yard, job(yard, body, servers=2), hold=True)
+    gang = tell(yard, with_a_worker(yard, body), hold=True)
     assert all("cannot move" in refusal(runner, 1) and starts(runner, 2) for runner in gang)
     assert [scan(runner).rehearsal for runner in gang] == ["failed"] * 2
 
