@@ -262,7 +262,8 @@ class GangMember:
         raised = _failure(partial(_write, folder, save))
         cause = unready or raised
         stuck_s = patience_s(self._longest_save_s) if self._stuck_s is None else self._stuck_s
-        with ending_if_stuck(cause, partial(self._report_failure, number, cause), stuck_s):
+        tell_agent = partial(self._report_failure, number, cause)
+        with ending_if_stuck(cause, tell_agent, stuck_s, self.mailbox.read_share):
             failed = self.on_any_rank(bool(cause))
         if not failed:
             self._longest_save_s = max(self._longest_save_s or 0.0, time.monotonic() - began)

@@ -151,3 +151,12 @@ def test_the_parts_of_a_heterogeneous_step_are_told_apart_whether_or_not_squeue_
     row = {"JobID": "1", "TimeLimit": "3:00", "StartTime": "70"}
     steps = parsing.steps(row | {"StepID": name} for name in (*names, "1.batch"))
     assert [step.name for step in steps] == ["0+0", "0+1"]
+
+
+def test_nor_does_its_grant_count_on_a_pause_that_one_of_them_forbids():
+    world = World(qos={"urgent": {"pause": "never"}})
+    world.cluster.begin_event(600)
+    world.run()
+    world.slurm.add(1, qos="normal,urgent")
+    world.run()
+    assert world.cluster.asked[0][1] == "never"

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
+from itertools import product
 from math import inf
 from typing import Annotated, NamedTuple, cast
 
@@ -14,6 +15,7 @@ from wattlease.adapters.common.rules import (
     Weight,
     WorkloadChooser,
     check_workloads,
+    highest_floor,
     within_bounds,
 )
 from wattlease.adapters.slurm.comments import COMMENT, Wishes, read_comment
@@ -21,8 +23,8 @@ from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S, pattern_of
 from wattlease.runner.slurm import PREFIX
 
 KEPT_RULES = 4096
@@ -32,17 +34,17 @@ KEPT_RULES = 4096
 class Pausing(NamedTuple):
     pause: ExternalPause
     least_run: float | None = None
-    longest_stall_s: float | None = None
 
     @classmethod
     def of(cls, spec: JobSpec) -> "Pausing":
-        return cls(cast(ExternalPause, spec.pause), spec.least_run, spec.longest_stall_s)
+        return cls(cast(ExternalPause, spec.pause), spec.least_run)
 
     @property
     def running_share(self) -> float:
-        """Of the time for which a job is paused."""
-        pattern = pattern_of(JobSpec("", **self._asdict()))
-        return pattern.duty if pattern else float(self.pause == "never")
+        """The least that a job is left of its speed."""
+        return (
+            self.least_run or LEAST_RUN if self.pause == "slice" else float(self.pause == "never")
+        )
 
 
 class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -64,12 +66,21 @@ def slurm_settings(site: Site) -> SlurmSettings:
     return settings
 
 
+def ways_to_start(job: QueueEntry) -> list[QueueEntry]:
+    """The job in each of its partitions, under each of its QOS."""
+    partitions: list[tuple[str, ...]] = [(name,) for name in job.partitions]
+    ways = product(partitions or [()], job.each_qos)
+    return [msgspec.structs.replace(job, partitions=where, qos=qos) for where, qos in ways]
+
+
 class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
+        self._counted_speed: dict[str, float] = {}
+        """By handle: the lowest `least_speed` that a job has had since then, or 0 for none."""
         self._workloads = WorkloadChooser(site)
         self._kept_rule = lru_cache(KEPT_RULES)(self._rule_of)
 
@@ -87,21 +98,25 @@ class JobRules:
             pause=pause,
             external=PREFIX + job.id,
             least_run=rule.least_run if pause == "slice" else None,
-            longest_stall_s=rule.longest_stall_s if pause == "slice" else None,
+            least_speed=rule.least_speed,
         )
 
     def pause(self, job: QueueEntry) -> ExternalPause:
         return self.rule(job).pause or DEFAULT_PAUSE
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
-        """What it will allow at least, in whichever of its partitions it starts."""
+        """What it will allow at least, however it starts."""
         if job.het_id:  # Another component may forbid slices, or have this one sliced with it.
             return "never"
-        options = [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
-        return "slice" if all(map(self._takes_slices, options)) else "never"
+        return "slice" if all(map(self._takes_slices, ways_to_start(job))) else "never"
+
+    def surest_speed(self, job: QueueEntry) -> float | None:
+        """The highest `least_speed` that it may have, however it starts."""
+        return highest_floor(self.rule(each).least_speed for each in ways_to_start(job))
 
     def granted(self, job: QueueEntry, pause: ExternalPause) -> None:
         self._counted[job.handle] = Pausing(pause)
+        self._counted_speed[job.handle] = self.surest_speed(job) or 0.0
 
     def count_on(
         self,
@@ -109,15 +124,19 @@ class JobRules:
         registered: Mapping[str, JobSpec],
         starting: Collection[str],
     ) -> None:
-        """These jobs reach an event, so none may now become harder to pause. All others may.
+        """These jobs reach an event, so none may now become harder to slow. All others may.
 
         `registered` is by id, and `starting` has the handles of those whose grants still stand.
         """
-        before = self._counted
+        before, speeds = self._counted, self._counted_speed
+        self._counted_speed = {handle: speeds[handle] for handle in starting if handle in speeds}
         self._counted = {handle: before[handle] for handle in starting if handle in before}
         for job in jobs:
             own = self._own_rule(job)
-            terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run, own.longest_stall_s)]
+            floors = [own.least_speed or 0.0, speeds.get(job.handle, inf)]
+            floors += [registered[job.id].least_speed or 0.0] if job.id in registered else []
+            self._counted_speed[job.handle] = min(floors)
+            terms = [Pausing(own.pause or DEFAULT_PAUSE, own.least_run)]
             terms += [before[job.handle]] if job.handle in before else []
             terms += [Pausing.of(registered[job.id])] if job.id in registered else []
             if (most := min(terms, key=lambda each: each.running_share)).pause != "never":
@@ -125,11 +144,7 @@ class JobRules:
 
     def _takes_slices(self, job: QueueEntry) -> bool:
         """Those of a job that says nothing, or deeper ones."""
-        rule = self.rule(job)
-        gentler = (rule.least_run or 0) > LEAST_RUN or (
-            rule.longest_stall_s or inf
-        ) < LONGEST_STALL_S
-        return self.pause(job) != "never" and not gentler
+        return self.pause(job) != "never" and (self.rule(job).least_run or 0) <= LEAST_RUN
 
     def complaint(self, job: QueueEntry) -> str | None:
         """What is left out of the job's comment, and why."""
@@ -137,7 +152,11 @@ class JobRules:
 
     def rule(self, job: QueueEntry) -> Rule:
         rule, counted = self._own_rule(job), self._counted.get(job.handle)
-        if counted is None or counted.pause == "never" or job.state == "PENDING":
+        if job.state == "PENDING":
+            return rule
+        if (speed := self._counted_speed.get(job.handle, inf)) < (rule.least_speed or 0.0):
+            rule = msgspec.structs.replace(rule, least_speed=speed or None)
+        if counted is None or counted.pause == "never":
             return rule
         return msgspec.structs.replace(rule, **counted._asdict())
 
