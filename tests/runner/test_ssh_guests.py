@@ -11,8 +11,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.runner.harness import eventually, exit_code, shell, stop
+from tests.runner.harness import eventually, exit_code, shell, stop, throttle
 from tests.runner.test_runner import record_of
+from wattlease.runner import procfs
 from wattlease.runner.settings import JobSettings, job_account
 from wattlease.runner.ssh_guests import find_guests, note_hosts
 
@@ -106,5 +107,30 @@ def test_on_a_real_server_a_session_to_localhost_is_the_jobs_too(tmp_path):
     with subprocess.Popen(["/bin/sleep", "900"], env=variables, user=uid) as work:
         try:
             assert [guest.pid for guest in eventually(lambda: find_guests(hosts))] == [work.pid]
+        finally:
+            work.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+@pytest.mark.parametrize(("cgroups", "servers"), [(True, 1), (True, 2), (False, 2)])
+def test_a_session_is_throttled_with_the_job(yard, cgroups, servers):
+    peer = f"192.0.2.{60 + 2 * servers + cgroups}"
+    runner = yard.runner(cgroups=cgroups, trust_clock=True, least_uid=1)
+    hosts = ("127.0.0.1", peer) if servers == 2 else (peer,)
+    spec = shell("while :; do :; done", servers=servers, user="daemon" if servers == 1 else None)
+    runner.launch(replace(yard.start(spec), hosts=hosts))
+    variables = {"SSH_CONNECTION": f"{peer} 50000 192.0.2.1 22"}
+    uid = job_account(JobSettings(spec.user or "nobody")).uid
+    throttle(runner, 0.1)
+    with subprocess.Popen("while :; do :; done", shell=True, env=variables, user=uid) as work:
+
+        def cores_used():
+            runner.scan()
+            before = procfs.cpu_ticks(work.pid)
+            time.sleep(1)
+            return (procfs.cpu_ticks(work.pid) - before) / os.sysconf("SC_CLK_TCK")
+
+        try:
+            eventually(lambda: 0 < cores_used() < 0.25)
         finally:
             work.kill()

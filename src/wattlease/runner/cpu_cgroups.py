@@ -71,10 +71,10 @@ class CpuCgroup(Struct, frozen=True, array_like=True):
         """It counts one up as the kernel hands out the next quota, unless the cgroup is idle."""
         return self._counts().get("nr_periods", 0)
 
-    def join(self) -> None:
-        """Move the calling process here."""
+    def join(self, pid: int = 0) -> None:
+        """Move a process here, by default the calling one."""
         for path in {self.path, self.accounts}:
-            Path(path, "cgroup.procs").write_bytes(b"0")
+            Path(path, "cgroup.procs").write_bytes(b"%d" % pid)
 
     def remove(self) -> None:
         for path in {self.path, self.accounts}:

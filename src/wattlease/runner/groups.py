@@ -39,8 +39,9 @@ class Group(ABC):
         """Another scheduler's job never had one."""
         return False
 
-    def take_in_guests(self, hosts: Path) -> None:  # noqa: B027
-        """Look for sessions that its gang has opened by ssh. Another scheduler sees to its own."""
+    def take_in_guests(self, hosts: Path) -> list[Process]:
+        """Gives those that its gang has started here by ssh. Another scheduler sees to its own."""
+        return []
 
 
 class Freezers(NamedTuple):
@@ -125,9 +126,10 @@ class Family(SignalledGroup):
     def has_lost_its_keeper(self) -> bool:
         return self._keeper != (0, 0) and procfs.look_again(*self._keeper) is None
 
-    def take_in_guests(self, hosts: Path) -> None:
-        if self._stopped and find_guests(hosts, {process.pid for process in self._stopped}):
+    def take_in_guests(self, hosts: Path) -> list[Process]:
+        if guests := find_guests(hosts, {process.pid for process in self._stopped}):
             self._stopped = []  # The next freeze then looks for all its members again.
+        return guests
 
     def members(self) -> list[Process]:
         own = self._own()
@@ -178,11 +180,12 @@ class Cgroup(Group):
     def has_lost_its_keeper(self) -> bool:
         return "populated 0" in self._read(self.keeper / "cgroup.events")
 
-    def take_in_guests(self, hosts: Path) -> None:
+    def take_in_guests(self, hosts: Path) -> list[Process]:
         members = self.job / "cgroup.procs"
-        for guest in find_guests(hosts, set(map(int, self._read(members).split()))):
+        for guest in (guests := find_guests(hosts, set(map(int, self._read(members).split())))):
             with suppress(OSError):  # It has ended, or is not ours to move.
                 members.write_text(str(guest.pid), "ascii")
+        return guests
 
     def frozen(self) -> bool:
         return "1" in self._read(self.job / "cgroup.freeze")

@@ -47,7 +47,7 @@ class Instance:
         self.record = record
         self.folder = folder
         self.group = group_of(record, folder, server)
-        self._guests = GuestWatch(folder.hosts, self.group.take_in_guests)
+        self._guests = GuestWatch(folder.hosts, self.group.take_in_guests, record.cpu_cgroup)
         self._calendar = calendar
         self._slicing = Slicing(folder)
         self._slices = self._slicing.read()

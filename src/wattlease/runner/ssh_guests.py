@@ -19,6 +19,7 @@ from msgspec import Struct
 from wattlease.job.mailbox import replace_file
 from wattlease.model.trials import is_loopback
 from wattlease.runner import procfs
+from wattlease.runner.cpu_cgroups import CpuCgroup
 from wattlease.runner.procfs import Process
 from wattlease.system import clock
 
@@ -40,13 +41,22 @@ class Hosts(Struct, frozen=True):
 class GuestWatch:
     """Each look lists the server's processes, so it is not made at every call."""
 
-    def __init__(self, hosts: Path, take_in: Callable[[Path], None]) -> None:
-        self._hosts, self._take_in, self._due = hosts, take_in, 0.0
+    def __init__(
+        self, hosts: Path, take_in: Callable[[Path], list[Process]], quota: CpuCgroup | None
+    ) -> None:
+        self._hosts, self._take_in, self._quota = hosts, take_in, quota
+        self._due = 0.0
+        self._seen: set[int] = set()
 
     def look(self) -> None:
-        if clock.now() >= self._due:
-            self._due = clock.now() + LOOK_S
-            self._take_in(self._hosts)
+        if clock.now() < self._due:
+            return
+        self._due = clock.now() + LOOK_S
+        before, self._seen = self._seen, {guest.pid for guest in self._take_in(self._hosts)}
+        for pid in self._seen - before:
+            with suppress(OSError):  # It has ended.
+                if self._quota:
+                    self._quota.join(pid)
 
 
 def note_hosts(file: Path, names: tuple[str, ...], uid: int) -> None:
