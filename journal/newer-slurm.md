@@ -15,7 +15,7 @@ The run found what the reading had missed: the heterogeneous step below.
 | A prolog needs no full path (23.11) | holds began 5 minutes too late | any value counts |
 | A queued step has a number and no start (26.11) | none | it is left out |
 
-The third to fifth rows were found in the source, and are tested only against fakes. Nothing changes for a node's Prolog being part of `CONFIGURING`, since `job_config_fini` does not extend the limit for it.
+The third to sixth rows were found by reading, and CI tests them only against fakes. The expedited job was also seen once on 26.11. Nothing changes for a node's Prolog being part of `CONFIGURING`, since `job_config_fini` does not extend the limit for it.
 
 ## Reading a manager's steps
 
