@@ -104,6 +104,7 @@ def test_an_invalid_scenario_exits_2_and_writes_nothing(folder):
     assert not (folder / "out").exists()
 
 
+@pytest.mark.main_job
 def test_an_offer_is_taken_and_kept_through_the_leaders_death(folder):
     exit_code, printed = drill(folder, scenario(folder, 17, ONE_EVENT % "refuse"))
     assert exit_code == 0, printed
@@ -116,6 +117,8 @@ def test_an_offer_is_taken_and_kept_through_the_leaders_death(folder):
     figures = json.loads((folder / "out/figures.json").read_text())
     assert figures["figures"]["events"][1]["delivery"] >= 1
     assert figures["elections"] >= 1
+    assert [event["id"] for event in figures["times"]["events"]] == ["big", "big-offer"]
+    assert "Where the time of big-offer went" in printed and "COMPUTING  KERNEL  DISK" in printed
 
 
 @pytest.mark.full
@@ -166,6 +169,7 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
+@pytest.mark.main_job
 def test_up_serves_the_command_line_and_stops_its_real_jobs(folder):
     with start(folder, "up", scenario(folder, 1), "--real-jobs") as process:
         try:
