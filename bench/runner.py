@@ -6,7 +6,6 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable
-from itertools import product
 
 from wattlease.job import meeting
 from wattlease.model.jobs import JobSpec
@@ -33,9 +32,9 @@ def pause_fully(runner: ProcessRunner) -> None:
         pass
 
 
-def measure(folder: str, cgroups: bool, pause: str) -> None:
+def measure(folder: str, cgroups: bool) -> None:
     runner = ProcessRunner(folder, "bench", JobSettings(cgroups=cgroups))
-    start = Start(0, 1, 1, "bench", JobSpec("any", ("sh", "-c", JOB), pause=pause), 0, ("host",))
+    start = Start(0, 1, 1, "bench", JobSpec("any", ("sh", "-c", JOB), pause="freeze"), 0, ("host",))
     times = {"launch": [timed_ms(lambda: runner.launch(start))]}
     try:
         while "ready" not in runner.log(1):
@@ -56,7 +55,7 @@ def measure(folder: str, cgroups: bool, pause: str) -> None:
         runner.stop("done")
         while runner.scan() is not None:
             time.sleep(0.01)
-    print(f"{pause}, cgroups={cgroups}: {len(table)} processes here, keeper {keeper_mb:.0f} MB")
+    print(f"cgroups={cgroups}: {len(table)} processes here, keeper {keeper_mb:.0f} MB")
     for name, each in times.items():
         print(f"  {name:12} median {statistics.median(each):6.2f} ms, worst {max(each):6.2f} ms")
 
@@ -81,8 +80,8 @@ def measure_meeting(size: int) -> None:
 
 
 if __name__ == "__main__":
-    for pause, cgroups in product(("freeze", "slice"), (True, False)):
+    for cgroups in (True, False):
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-            measure(folder, cgroups, pause)
+            measure(folder, cgroups)
     for size in (2, 64, 512):
         measure_meeting(size)

@@ -156,6 +156,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [archive-format](archive-format.md): why checkpoints are not packed by a library.
 - [store-deletes](store-deletes.md): the leader never tells a store to delete.
 - [store-repairs](store-repairs.md): every store shares a repair.
+- [cpu-throttle](cpu-throttle.md): quotas and quick slices; how a job's cores are counted; why ten writes a second doubled a quota.
 - [slicers](slicers.md): two processes that each make every edge; the freezer against a CPU quota; clocks that step.
 - [slices-on-a-gpu](slices-on-a-gpu.md): five real programs on an H200; a limit that is no ceiling.
 - [job-failures](job-failures.md): whose fault a failure is.

@@ -23,7 +23,7 @@ for step in range(1, steps + 1):
     nn.functional.mse_loss(parallel(inputs), inputs.sin().mean(dim=1, keepdim=True)).backward()
     optimizer.step()
     if step % 10 == 0:
-        print(f"step {step}", flush=True)
+        os.write(1, b"step %d\n" % step)  # In one call, since ranks may share a log.
         stopping = torch.tensor(int(os.path.exists(stop_file)))
         dist.all_reduce(stopping)
         if stopping:
