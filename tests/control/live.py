@@ -8,11 +8,8 @@ from tests.control.settling import settle
 from tests.lab.backends.simulated.sites import site
 from wattlease.api.routes import ROUTE_OF
 from wattlease.cli.site import proposal
-from wattlease.ledger.entries import StopsMeasured
-from wattlease.ledger.stops import StopSample
 from wattlease.model import api, packing
 from wattlease.model.jobs import JobSpec
-from wattlease.model.stop_curves import StopMeasure
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.plan import SimPlan
@@ -56,13 +53,6 @@ class LiveSite:
 
     def settle(self, at_least_s=0):
         settle(self.world, self.cluster, at_least_s)
-
-    def as_if_measured(self, *names):
-        """These jobs' stops count as rated, like those of jobs that have run before."""
-        jobs = map(self.leader.ledger.job_named.get, names)
-        samples = {"": [StopSample(job.number, StopMeasure()) for job in jobs]}
-        self.leader.decisions.decide(names, StopsMeasured(samples))
-        self.wait(0.05)
 
     def send(self, request):
         self._clients.ask(request)

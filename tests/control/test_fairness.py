@@ -39,7 +39,6 @@ def submit(live, team, numbers):
     for name in names:
         live.ask(api.SubmitJob(name, JobSpec("work", pause="freeze"), team=team))
     live.wait(10)
-    live.as_if_measured(*names)
     live.settle(15)
 
 

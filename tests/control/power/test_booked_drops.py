@@ -354,7 +354,6 @@ def test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_que
     live.submit("next-gang", servers=8)
     for number in range(20):
         live.submit(f"next{number}")
-    live.as_if_measured("next-gang", *(f"next{number}" for number in range(20)))
     live.wait(40)
     drop_mw = 0.95 * live.event("?", 10, notice_s=65, drop_mw=99).feasible_mw
     assert live.event("e", 10, hold_s=10, notice_s=65, drop_mw=drop_mw).result == "accepted"

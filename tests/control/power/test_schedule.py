@@ -72,7 +72,6 @@ def test_only_jobs_that_will_be_gone_or_can_be_parked_start_before_a_tight_booki
     booked.submit("short", time_limit_s=120)
     booked.submit("movable", pause="freeze", checkpoint="api")
     booked.submit("unmeasured", pause="freeze")
-    booked.as_if_measured("movable")
     booked.wait(10)
     names = "endless", "long", "short", "movable", "unmeasured"
     states = {name: booked.state(name) for name in names}
@@ -93,7 +92,6 @@ def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
     live = LiveSite(4)
     live.end_jobs(4)
     live.submit("job", servers=4, pause="freeze", time_limit_s=60)
-    live.as_if_measured("job")
     live.wait(15)
     assert live.event("pause", 2, hold_s=40, limit_mw=0.005).result == "accepted"
     live.wait(75)

@@ -49,7 +49,6 @@ def test_an_event_leaves_no_gang_half_launched(pause, limit_mw, ramp):
     live.wait(5)
     for number in range(4):
         live.submit(f"gang{number}", servers=6, pause=pause)
-        live.as_if_measured(f"gang{number}")
 
     def launched():
         snapshot = live.snapshot()
