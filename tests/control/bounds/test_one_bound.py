@@ -8,7 +8,7 @@ from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
 from wattlease.control.bounds.proposed import Proposed
-from wattlease.control.bounds.readings import AsRead
+from wattlease.control.bounds.readings import AS_READ
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
@@ -33,7 +33,7 @@ def holding():
 
 def test_with_no_order_outstanding_enough_is_what_is_confirmed(holding):
     view = holding.snapshot()
-    orders, at = Proposed(view.top_cap_w, view.top_run, 0.45, view.responsive), view.now + 1
+    orders, at = Proposed(view.top_cap_w, 0.45, view.responsive), view.now + 1
     enough = bound(view, orders, at, FaultBudget.UNSPENT)[WHOLE_SITE]
     assert enough.mean_w == confirmed(view, at)[WHOLE_SITE].mean_w
 
@@ -42,7 +42,7 @@ def test_the_site_each_hall_and_each_rack_lie_between_their_bounds(holding):
     view, true_w = holding.snapshot(), holding.cluster.plant.draws()
     scopes = view.inventory.scopes
     every = [WHOLE_SITE, *range(scopes.halls + len(scopes.racks))]
-    ordered, read = confirmed(view, view.now), bound(view, AsRead(every), view.now)
+    ordered, read = confirmed(view, view.now), bound(view, AS_READ, view.now)
     for scope in every:
         assert scopes.total(true_w, scope) <= ordered[scope].high_w
         assert ordered[scope].low_w <= scopes.total(true_w, scope)
@@ -57,7 +57,7 @@ def test_each_server_that_acknowledges_gives_the_watts_that_were_proposed_for_it
     before = live.snapshot()
     live.take_offer("e", 1)
     after, at = live.snapshot(), before.now + 1
-    orders = Proposed(after.cap_w, after.run, 0.45, before.responsive)
+    orders = Proposed(after.cap_w, 0.45, before.responsive)
     proposed = bound(before, orders, at).terms
     answered = (after.top_cap_w == after.cap_w) & (after.top_run == after.run)
     summed_w = np.where(answered, proposed.level_w, proposed.acknowledged.level_w)

@@ -6,73 +6,26 @@ from msgspec.structs import replace
 
 from tests.control.jobs.test_shared_servers import amendment, shared_site
 from tests.control.live import LiveSite
-from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
+from tests.control.ramp.sites import jobs_of
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import PERIOD_S
-from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, PhysicsSettings
 
 
-def test_the_bound_has_the_peak_of_slices_beside_tenants_that_are_never_sliced():
+def test_the_bound_has_the_draw_of_tenants_that_are_never_throttled():
     live = shared_site(0.0)
     live.take_offer("all", 5, hold_s=60)
     live.wait(8)
-    for job in by_phase(live)[:8]:
+    for job in jobs_of(live)[:8]:
         live.ask(amendment(live, job.id, left_alone=("service",), unsliced_share=0.5))
     live.wait(10)
     site = confirmed(view := live.snapshot(), view.now)[WHOLE_SITE]
-    true_w = 1e6 * live.window_mw(live.world.calendar(-PERIOD_S), live.world.calendar(0))
-    ripple_w = view.ripple_under_w(view.run, WHOLE_SITE)
-    assert site.levels_w + ripple_w.max() == pytest.approx(true_w.max(), rel=0.01)
-    assert site.levels_w + ripple_w.min() == pytest.approx(true_w.min(), rel=0.01)
-
-
-@pytest.mark.full
-def test_a_new_leader_counts_the_former_slices_of_jobs_that_the_last_one_has_just_shifted():
-    live = sliced_site(40)
-    live.take_offer("e", 2, hold_s=60)
-    live.wait(8)
-    for job in by_phase(live)[:4]:
-        live.cluster.plant.crash(live.cluster.site.index_of[job.servers[0]], live.world.now)
-    before_s, term = np.array(shifts_s(live)), live.leader.term
-    while not (shifted := np.array(shifts_s(live)) != before_s).any():
-        assert live.world.t_s < 30
-        live.wait(0.05)
-    live.cluster.leader().kill()
-    live.wait(1.5)
-    view = live.snapshot()
-    assert live.leader.term > term
-    assert np.max(view.former_slices_w(WHOLE_SITE)) >= view.pulses.height_w.max() * 0.99
-    shifts = view.envelope.server_table.shifts
-    assert shifts.doubled(view.now)[shifted].all()
-    assert shifts.doubled(view.now + 3 * PERIOD_S) is None
-
-
-@pytest.mark.full
-@pytest.mark.parametrize("shifted_s", [1.0, 6.0])
-def test_a_shifted_job_that_is_resumed_and_paused_again_counts_in_its_shifted_slices(shifted_s):
-    live = sliced_site(40)
-    live.take_offer("e", 2, hold_s=60)
-    live.wait(8)
-    server = int(np.argmin(live.snapshot().top_run))
-    runner = live.cluster.servers[server].agent.hardware
-    runner.shift(1.0)
-    live.wait(shifted_s)
-    PlantServer.resume(runner)  # In place of two orders that the plan seldom gives.
-    runner.pause()
-    live.wait(1.2)
-    shifts = (view := live.snapshot()).envelope.server_table.shifts
-    assert (doubled := shifts.doubled(view.now + 1.5)) is not None and doubled[server]
-    assert shifts.former_s[server] == 1.0
-    assert (
-        np.max(view.former_slices_w(WHOLE_SITE))
-        >= view.pulses.height_w[view.units.row[server]] * 0.99
-    )
+    true_w = 1e6 * live.window_mw(live.world.calendar(-2), live.world.calendar(0))
+    assert true_w == pytest.approx(site.levels_w, rel=0.01)
 
 
 def test_a_job_at_the_bottom_of_its_swing_does_not_prove_a_cap_at_that_level():
@@ -128,7 +81,7 @@ def test_a_server_that_has_been_told_to_power_off_proves_no_draw():
     empty = ~live.snapshot().has_job
     while not (view := live.snapshot()).off[empty].all():
         assert live.world.t_s < 80
-        low_w = ReadTerms(view, ()).low_w()
+        low_w = ReadTerms(view).low_w()
         assert (low_w <= 1.1 * live.cluster.plant.draws())[empty].all()
         live.wait(0.1)
 

@@ -41,21 +41,22 @@ def test_a_firing_gives_its_cover_back_without_waiting_for_caps_that_never_moved
     live.wait(0.2)
     book_reserve(live, "r", 0.35 * live.power_mw()), live.wait(3)
     live.send(api.CallReserve("r", "call")), live.wait(0.35)
-    paused = np.count_nonzero(~live.snapshot().run)
+    throttled = np.count_nonzero(live.cluster.plant.physics.throttle < 1)
     live.wait(1.15)
-    assert 0 < np.count_nonzero(~live.snapshot().top_run) < paused
+    assert 0 < np.count_nonzero(live.snapshot().throttled) < throttled
 
 
-def test_a_quick_swing_claims_less_of_the_ramp_while_its_job_is_sliced():
+def test_a_quick_swing_claims_less_of_the_ramp_while_its_job_is_throttled():
     live = LiveSite(20, jobs=(JobGroup("training", 20, pause="default"),), workloads=WORKLOADS)
     live.wait(0.2)
     book_reserve(live, "r", 0.3 * live.power_mw()), live.wait(3)
     free = HeldSwings(live.snapshot(), 0.0).claim
     live.send(api.CallReserve("r", "call")), live.wait(0.35)
     view = live.snapshot()
-    claim, sliced = HeldSwings(view, 0.0).claim, np.mean(~view.top_run)
-    assert sliced > 0.5 and claim.total_w == pytest.approx(free.total_w, rel=0.05)
-    assert claim.variance == pytest.approx(free.variance * (1 - sliced / 2), rel=0.15)
+    claim, share = HeldSwings(view, 0.0).claim, view.draws.share(view.top_cap_w)
+    assert np.mean(share < 1) > 0.4
+    assert claim.total_w == pytest.approx(free.total_w * share.mean(), rel=0.05)
+    assert claim.variance == pytest.approx(free.variance * np.mean(share**2), rel=0.15)
 
 
 def test_a_trimmed_ladder_spares_small_jobs_at_a_gangs_rung_and_has_the_same_top():
@@ -65,7 +66,7 @@ def test_a_trimmed_ladder_spares_small_jobs_at_a_gangs_rung_and_has_the_same_top
     live = LiveSite(
         jobs=jobs, workloads=workloads, server_types=kinds, layout={"halls": 1, "ramp_mw_per_s": 1}
     )
-    ladder = Ladder(view := live.snapshot(), 1e9)
+    ladder = Ladder(view := live.snapshot())
     rung = int(ladder.rungs[view.inventory.peak_w > 100, 0].min())
     trimmed = ladder.trimmed(rung, 340.0)
     before_w, after_w = (each.from_now(1.0).mean_w for each in (ladder, trimmed))
@@ -77,6 +78,6 @@ def test_a_pause_that_comes_too_late_does_not_hide_what_its_cap_gives():
     live = LiveSite(40, jobs=(JobGroup("work", 40, pause="step", pause_s=3),))
     only_capped = LiveSite(40, jobs=(JobGroup("work", 40, pausable=False),))
     late_w, capped_w = (
-        Ladder(each.snapshot(), 1e9).from_now(2.0).mean_w[-1] for each in (live, only_capped)
+        Ladder(each.snapshot()).from_now(2.0).mean_w[-1] for each in (live, only_capped)
     )
     assert capped_w > 20_000 and late_w == pytest.approx(capped_w, rel=0.05)

@@ -345,7 +345,7 @@ def test_a_short_dip_in_load_does_not_stay_in_a_drop_that_nothing_can_be_parked_
 
 
 @pytest.mark.full
-def test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_queue():
+def test_a_deep_drop_is_kept_while_throttled_jobs_end_and_are_replaced_from_the_queue():
     live = LiveSite(100, jobs=(JobGroup("work", 0),), layout={"ramp_mw_per_s": 0.2})
     live.submit("gang", 55, servers=8)
     for number in range(92):

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.control.power.test_gaps import by_phase, shifts_s, sliced_site
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
     gentle_site,
@@ -13,6 +12,8 @@ from tests.control.power.test_minute_ramp import (
     revive,
     silence_hall,
 )
+from tests.control.ramp.sites import crash, first_servers, throttled_site
+from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.servers.ceilings import Ceilings
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -32,7 +33,7 @@ def logged_ceilings(live, history_step=0):
         (0.04, 200, 170, "freeze"),
         (0.04, 200, 190, "default"),
     ],
-    ids=["in the glide", "in the window", "with jobs paused", "with jobs sliced"],
+    ids=["in the glide", "in the window", "with jobs paused", "with jobs throttled"],
 )
 def test_a_hall_that_is_lost_with_the_leader_counts_at_what_it_was_granted(
     drop_mw, deadline_s, lost_s, pause
@@ -99,13 +100,11 @@ def test_the_log_counts_no_fall_that_is_under_way(pause):
     for _ in range(150):
         live.wait(0.1)
         ceilings, view = logged_ceilings(live), live.leader.view()
-        most_w = np.where(
-            ceilings.run | (pause == "default"), ceilings.cap_w, view.inventory.idle_w
-        )
+        most_w = np.where(ceilings.run, ceilings.cap_w, view.inventory.idle_w)
         assert (live.cluster.plant.draws() <= 1.02 * most_w).all()
         assert (ceilings.run | [x.agent.hardware.scan().paused for x in live.cluster.servers]).all()
-    assert not view.running.all()
-    assert not ceilings.run.all()
+    assert view.running.all() == ceilings.run.all() == (pause == "default")
+    assert ((ceilings.cap_w < GPU.min_cap_w) | ~ceilings.run).any()
 
 
 def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
@@ -120,28 +119,20 @@ def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
     assert paused.any() and not logged_ceilings(live).run[paused].any()
 
 
-def eight_of_one_phase_crash():
-    live = sliced_site(100, mw_per_min=0.5)
+def test_the_log_is_never_wrong_about_a_throttle_and_a_new_leader_goes_by_it():
+    live = throttled_site(100, mw_per_min=0.5)
     live.take_offer("e", 2, hold_s=60)
     live.wait(13)
-    for job in by_phase(live)[:8]:
-        live.cluster.plant.crash(live.cluster.site.index_of[job.servers[0]], live.world.now)
-    return live
-
-
-def test_the_log_is_never_wrong_about_a_shift_and_a_new_leader_goes_by_it():
-    live = eight_of_one_phase_crash()
+    crash(live, first_servers(live, 8))
     for _ in range(500):
         live.wait(0.05)
-        ceilings, true_s = logged_ceilings(live), np.array(shifts_s(live))
-        assert ceilings.shift_s[~ceilings.run] == pytest.approx(true_s[~ceilings.run], abs=1e-3)
-    shifted = np.flatnonzero(true_s * ~ceilings.run)
-    assert len(shifted)
-    live.cluster.network.cut.update(live.cluster.site.servers[at].name for at in shifted)
+        ceilings, held = logged_ceilings(live), live.cluster.plant.physics.throttle < 1
+        assert (live.cluster.plant.draws() <= 1.02 * ceilings.cap_w)[held].all()
+    lost = np.flatnonzero(held & (ceilings.cap_w < GPU.min_cap_w))[:4]
+    assert len(lost) == 4
+    live.cluster.network.cut.update(live.cluster.site.servers[at].name for at in lost)
     kill([live.cluster.leader(), *live.cluster.relays])
     revive(live.cluster.relays)
     live.wait(5)
     view = live.snapshot()
-    assert view.silent[shifted].all() and not view.top_run[shifted].any()
-    believed_s = view.draws.phase_s - view.allocations.phase_s
-    assert believed_s[shifted] == pytest.approx(true_s[shifted], abs=1e-3)
+    assert view.silent[lost].all() and (view.top_cap_w <= ceilings.cap_w)[lost].all()

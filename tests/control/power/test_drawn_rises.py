@@ -1,7 +1,7 @@
 """Drawn sites and troubles, in which the true power never rises faster than the ramp limit.
 
 Programs here do what real ones do and the plant's own do not: they idle while they are held or are
-saving, and while another rank is frozen. The one excuse is the first beats of a cut's gap.
+saving, and while another rank is frozen.
 """
 
 from collections import defaultdict
@@ -17,8 +17,6 @@ from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
 STEP_S = 0.05
-FIRST_BEATS_S = 4.4
-PULSE_W = WORK.busy_w - GPU.idle_w
 IDLE = replace(WORK, busy_w=GPU.idle_w)
 
 
@@ -29,7 +27,7 @@ class Trial:
         while not live.status().steady:
             live.wait(1)
             assert live.world.t_s < 600
-        self.ramp_w, self._since_s, self._excuses = ramp_w, live.world.t_s, []
+        self.ramp_w, self._since_s = ramp_w, live.world.t_s
         self.held, self._idle = set(), set()
         live.world.after(STEP_S, self._behave)
 
@@ -42,20 +40,16 @@ class Trial:
         physics, idle = cluster.plant.physics, set()
         self.held = {at for gang in gangs.values() for at, rank in gang.items() if rank.held}
         for gang in gangs.values():
-            waits = any(rank.paused and not rank.pattern for rank in gang.values())
+            waits = any(rank.paused for rank in gang.values())
             idle |= {at for at in gang if waits or at in self.held or physics.moving[at]}
         for at in (idle ^ self._idle) & {at for gang in gangs.values() for at in gang}:
             physics.load(at, IDLE if at in idle else WORK, 0.0)
         self._idle = idle
 
-    def neighbours_in_phase(self, rng, count):
-        jobs = sorted(self.live.leader.ledger.state.jobs.values(), key=lambda job: job.phase_s)
+    def neighbours(self, rng, count):
+        jobs = list(self.live.leader.ledger.state.jobs.values())
         first = rng.randrange(len(jobs))
         return (2 * jobs)[first : first + count]
-
-    def cut(self, names):
-        self.live.cluster.network.cut.update(names)
-        self._excuses.append((self.live.world.t_s, len(names) * PULSE_W))
 
     def steepest_w(self):
         samples = [x for x in self.live.cluster.samples if x.t_s > self._since_s]
@@ -63,13 +57,10 @@ class Trial:
         lows_w = power_w[t_s.searchsorted(t_s - 1 - 1e-6)]
         for back in range(1, round(1 / STEP_S)):
             lows_w = np.minimum(lows_w, np.append(power_w[:back], power_w[:-back]))
-        rises_w = power_w - lows_w
-        for at_s, excused_w in self._excuses:
-            rises_w -= excused_w * ((at_s <= t_s) & (t_s <= at_s + FIRST_BEATS_S))
-        return rises_w.max()
+        return (power_w - lows_w).max()
 
 
-def sliced(seed, rng):
+def throttled(seed, rng):
     servers, pairs = rng.choice((60, 80, 100)), rng.choice((0, 0, 8))
     jobs = (
         JobGroup("work", pairs, 2, pause="default", checkpoint_every_s=1e6),
@@ -79,22 +70,22 @@ def sliced(seed, rng):
 
 
 def cancels(seed, rng):
-    trial = sliced(seed, rng)
+    trial = throttled(seed, rng)
     live, hold_s = trial.live, rng.uniform(6, 20)
     live.take_offer("e", 2, hold_s=hold_s)
     live.wait(rng.uniform(5, hold_s + 4))
     count = rng.randint(8, 30)
     some = rng.sample(live.cluster.genesis.running, count)
-    for job in rng.choice((some, trial.neighbours_in_phase(rng, count))):
+    for job in rng.choice((some, trial.neighbours(rng, count))):
         live.send(api.CancelJob(job.id))
     return trial
 
 
 def a_cut(seed, rng):
-    trial = sliced(seed, rng)
+    trial = throttled(seed, rng)
     count = len(trial.live.cluster.servers) // 20
-    names = [name for job in trial.neighbours_in_phase(rng, count) for name in job.servers]
-    trial.cut(names[:count])
+    names = [name for job in trial.neighbours(rng, count) for name in job.servers]
+    trial.live.cluster.network.cut.update(names[:count])
     trial.live.take_offer("e", 2, hold_s=rng.uniform(10, 25))
     return trial
 

@@ -11,12 +11,16 @@ from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
-from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.scopes import WHOLE_SITE
+from wattlease.model.lever import LEAST_SHARE
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
-EXACT = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
+EXACT = PhysicsSettings(
+    cap_fail_rate=0, cap_stuck_share=0, throttle_fail_rate=0, meter_noise=0, meter_bias=0
+)
+FROZEN_W = GPU.idle_w + LEAST_SHARE * (GPU.min_cap_w - GPU.idle_w)
+"""All that a promise counts on from a freeze is the throttle that goes with it."""
 
 
 def floor(live, *timing, **options):
@@ -29,15 +33,16 @@ def mixed():
     return LiveSite(physics=EXACT, jobs=jobs)
 
 
-def test_in_one_second_only_pauses_count_and_a_silent_server_stays_at_full_draw(mixed):
-    paused, empty, cut_off = 12 * GPU.idle_w, 4 * GPU.idle_w, WORK.busy_w - GPU.idle_w
+def test_in_one_second_throttles_count_in_full_and_a_silent_server_stays_at_full_draw(mixed):
     settled = 0.55 / EXACT.cap_settle_s
-    capping = 4 * (WORK.busy_w - settled * (WORK.busy_w - GPU.min_cap_w))
-    assert floor(mixed, 1.0).power_w == pytest.approx(paused + empty + capping + cut_off, abs=1)
+    capping_w = WORK.busy_w - settled * (WORK.busy_w - GPU.min_cap_w)
+    frozen_w = GPU.idle_w + LEAST_SHARE * (capping_w - GPU.idle_w)
+    expected = 11 * frozen_w + WORK.busy_w + 4 * capping_w + 4 * GPU.idle_w
+    assert floor(mixed, 1.0).power_w == pytest.approx(expected, abs=1)
 
 
 def test_in_ten_seconds_caps_have_settled_and_a_silent_server_has_lapsed(mixed):
-    expected = 15 * GPU.idle_w + 5 * GPU.min_cap_w
+    expected = 4 * GPU.idle_w + 11 * FROZEN_W + 5 * GPU.min_cap_w
     assert floor(mixed, 10.0).power_w == pytest.approx(expected, abs=1)
 
 
@@ -66,7 +71,7 @@ def test_a_job_that_must_not_be_slowed_counts_at_its_servers_peak():
     live = LiveSite(physics=EXACT, jobs=(JobGroup("work", 19),))
     live.submit("urgent", full_speed=True, pause="freeze")
     live.wait(15)
-    expected = 18 * GPU.idle_w + GPU.min_cap_w + GPU.peak_w
+    expected = 18 * FROZEN_W + GPU.min_cap_w + GPU.peak_w
     assert floor(live).power_w == pytest.approx(expected, abs=1)
 
 
@@ -93,7 +98,7 @@ def test_no_choice_of_silent_servers_beats_the_floor_for_any_number_of_parked_jo
     def power_w(parked, silent):
         blocked = np.isin(head, head[silent])
         off = (np.isin(head, parked) & ~blocked) | (head < 0)
-        level_w = np.where(off, GPU.off_w, np.where(pausable, GPU.idle_w, GPU.min_cap_w))
+        level_w = np.where(off, GPU.off_w, np.where(pausable, FROZEN_W, GPU.min_cap_w))
         level_w[silent] = np.where(head[silent] < 0, GPU.idle_w, GPU.min_cap_w)
         return level_w.sum()
 
@@ -117,7 +122,7 @@ def test_shedding_reaches_every_floor_and_nothing_much_under_it(seed, left_s):
     limit = Limit("e", 0, WHOLE_SITE, lowest_w + 1, lowest_w + 1000, now, now + left_s, now + 60)
     for target_w, reached in ((limit.target_w, True), (0.97 * limit.target_w, False)):
         wanted, shed = levels(replace(limit, target_w=target_w), snapshot), Shed(snapshot)
-        shed.bridge(Planner(snapshot, wanted.at, [WHOLE_SITE]), wanted)
+        shed.bridge(wanted, np.zeros_like(snapshot.run))
         assert (shed.excess_w(wanted) <= 0) == reached
 
 

@@ -81,7 +81,7 @@ def test_an_event_with_too_little_time_uses_all_of_it():
     live.assert_kept(answer)
 
 
-def test_a_glide_that_ends_in_slices_keeps_its_pace_to_the_end():
+def test_a_glide_that_ends_in_throttles_keeps_its_pace_to_the_end():
     live = gentle_site(halls=2, jobs=(JobGroup("work", 20, pause="default"),))
     live.assert_kept(live.event("e", 200, hold_s=10, drop_mw=0.04))
     assert largest_change_mw(live) <= 0.88 * LIMIT_MW

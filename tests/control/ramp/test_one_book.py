@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from tests.control.power.test_ramp import SITE, quiet_book, steepest_w, take
+from tests.control.power.test_ramp import quiet_book, steepest_w, take
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease import control
-from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, Swings
 from wattlease.model import api
 from wattlease.model.tasks import Save
 from wattlease_lab.scenario.schema import JobGroup
@@ -46,13 +46,6 @@ def test_a_claim_for_a_later_time_takes_room_only_from_then():
 def test_a_raise_needs_room_for_the_swing_that_it_frees():
     freed_w = np.cumsum(np.full(9, 1e5))
     assert take(quiet_book(), np.full(9, 1e5), 10.0, swings=Swings(freed_w, freed_w)) == 4
-
-
-def test_a_release_that_fills_a_gap_gets_no_more_than_the_ripple_has_claimed():
-    book = quiet_book()
-    book.stand(StandingClaims(ripple_w=1.2e6), SITE.ratings, 10.0)
-    assert take(book, np.full(20, 1e5), 10.0, priority=Priority.FILLS_GAP) == 12
-    assert take(book, np.full(20, 1e3), 10.2) == 0
 
 
 @pytest.mark.parametrize("limit_w", [17_600, 18_500, 19_500])
@@ -93,7 +86,7 @@ def test_a_large_gang_that_keeps_the_pace_of_its_slowest_server_is_uncapped_with
     assert steepest_w(live, end_s) <= 10_000
 
 
-def test_a_gang_that_was_frozen_to_measure_its_stop_comes_back_within_the_limit():
+def test_a_gang_that_was_frozen_comes_back_within_the_limit():
     live = LiveSite(6, jobs=(JobGroup("work", 1),), layout={"ramp_mw_per_s": 0.0125})
     live.submit("gang", servers=3, pause="freeze")
     physics, step, froze = live.cluster.plant.physics, live.cluster.plant.physics.evaluate, []
@@ -108,6 +101,9 @@ def test_a_gang_that_was_frozen_to_measure_its_stop_comes_back_within_the_limit(
         return draw_w, speed
 
     physics.evaluate = with_waiting_ranks
+    live.wait(20)
+    assert not any(froze)
+    live.take_offer("e", 10, hold_s=5)
     live.settle(at_least_s=30)
     assert any(froze) and physics.running[gang].all()
     assert steepest_w(live, 0) <= 12_500

@@ -14,7 +14,7 @@ from wattlease.model.rollout import rollout_of
 SITE = replace(test_inventory.SITE, ramp_mw_per_min=0.001)
 [KIND] = SITE.server_types
 ONES, CAPS_W = np.ones(3), [701, 702, 703]
-CEILINGS = Ceilings(ONES, np.array(CAPS_W), 0 * ONES, ONES, ONES, ONES, 0 * ONES)
+CEILINGS = Ceilings(ONES, np.array(CAPS_W), 0 * ONES, ONES, ONES, ONES)
 LOGGED = CeilingsSet(CEILINGS.for_the_log(SITE.digest, history=0, revision=0))
 MOVED = replace(SITE, servers=(*SITE.servers[1:], replace(SITE.servers[0], name="new")))
 
