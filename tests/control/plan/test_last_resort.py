@@ -2,12 +2,12 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from tests.control.power.test_minute_ramp import gentle_site, silence_hall
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
-from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -31,7 +31,7 @@ def bridged(view, hall, past_caps_w):
     capped.cap(view.controlled)
     its = replace(its, ceiling_w=its.ceiling_w + capped.excess_w(its) - past_caps_w)
     for _ in range(3):
-        shed.bridge(Planner(view, its.at, [hall]), its)
+        shed.bridge(its, np.zeros_like(view.run))
     return shed
 
 

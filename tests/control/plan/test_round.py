@@ -20,9 +20,7 @@ def given():
     view, nobody = LiveSite(SERVERS).snapshot(), np.zeros(SERVERS, bool)
     limit = Limit("e", 0, WHOLE_SITE, 85_000, 122_000, view.now, view.now + 10, view.now + 60)
     carried = Carried.first(view.inventory, view.now)
-    return PlanInput(
-        view, [limit], ParkingNeeds(nobody, nobody), nobody, nobody, False, 4e4, carried
-    )
+    return PlanInput(view, [limit], ParkingNeeds(nobody, nobody), nobody, nobody, 4e4, carried)
 
 
 def orders_of(planned):

@@ -251,5 +251,5 @@ class Pair:
             return now, False
         view, probes = self.live.leader.view(), self.live.leader.probes
         lowered = (now[0] < np.minimum(before[0], 0.99 * WORK.busy_w)) | (before[1] & ~now[1])
-        lowered &= ~(probes.stops.pauses(view.now) | probes.caps.capped)
+        lowered &= ~(probes.throttles.throttled | probes.caps.capped)
         return now, bool((lowered & view.staying & view.running).any())

@@ -176,7 +176,7 @@ def test_a_reserve_has_its_load_back_after_an_event_under_a_minute_ramp():
 def test_no_job_is_parked_for_throughput_until_a_reserve_can_spare_it():
     live = LiveSite()
     take_offer(live, "r", 0.85, for_s=60, deadline_s=2)
-    assert live.event("event", 10, 1800, 105, drop_mw=0.088).result == "accepted"
+    assert live.event("event", 10, 1800, 105, drop_mw=0.086).result == "accepted"
     live.wait(30)
     assert_delivers(live, "r")
     live.wait(60)

@@ -60,11 +60,11 @@ def test_a_job_that_must_run_to_be_parked_is_paused_last(snapshot):
     assert plan_for(snapshot, 0.2 * FULL_W, spared=cheapest).paused.all()
 
 
-def bridged(snapshot, drop_w, left_s, **options):
+def bridged(snapshot, drop_w, left_s, spared=False):
     now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, FULL_W - drop_w, FULL_W, now, now + left_s, now + 60)
     wanted, shed = levels(limit, snapshot), Shed(snapshot)
-    shed.bridge(Planner(snapshot, wanted.at, [WHOLE_SITE], **options), wanted)
+    shed.bridge(wanted, np.full(len(WEIGHTS), spared))
     assert shed.excess_w(wanted) <= 0
     return by_weight(snapshot, shed.run), by_weight(snapshot, shed.cap_w < GPU.peak_w)
 
@@ -74,9 +74,8 @@ def test_a_short_deadline_pauses_the_cheapest_jobs_and_no_more(snapshot):
 
 
 def test_spared_jobs_are_capped_before_any_is_paused(snapshot):
-    everyone = np.ones(len(WEIGHTS), bool)
-    assert bridged(snapshot, 2000, 3, spared=everyone) == ([1, 1, 1, 1], [1, 1, 0, 0])
-    assert bridged(snapshot, 7000, 3, spared=everyone) == ([0, 1, 1, 1], [1, 1, 1, 1])
+    assert bridged(snapshot, 2000, 3, spared=True) == ([1, 1, 1, 1], [1, 1, 0, 0])
+    assert bridged(snapshot, 7000, 3, spared=True) == ([0, 1, 1, 1], [1, 1, 1, 1])
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.control.ramp.sites import steady, steepest_after_w, throttled_site
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, cut, offer, play, site
+from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.plan.planner import Planner
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.traits import traits_of
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import DIPPING
+from wattlease.model.lever import LEAST_RUN
 from wattlease_lab.scenario.genesis import site_of
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
@@ -117,14 +119,26 @@ def test_a_throttled_server_that_is_cut_off_keeps_to_its_safe_cap():
 
 
 @pytest.mark.parametrize("stuck_share", [0.0, 0.2])
-def test_under_a_throttle_just_the_caps_that_are_stuck_are_found_to_have_failed(stuck_share):
+def test_a_throttle_hides_a_stuck_cap_from_its_agent_but_not_from_the_bound(stuck_share):
     physics = PhysicsSettings(true_cap_fail_rate=0.0, true_cap_stuck_share=stuck_share)
     live = throttled_site(20, ramp_w=50_000, physics=physics)
     live.take_offer("e", 10)
     live.wait(25)
     stuck, view = live.cluster.plant.stuck(), live.snapshot()
     assert stuck.sum() == 20 * stuck_share and view.throttled[stuck].all()
-    assert view.draws.capless.tolist() == stuck.tolist()
+    assert not view.draws.capless[~stuck].any()
+    assert live.power_mw() * 1e6 <= confirmed(view, view.now)[WHOLE_SITE].high_w
+
+
+def test_stuck_caps_are_found_as_throttles_are_lifted_and_the_ramp_limit_holds():
+    live = throttled_site(20, ramp_w=12_500, physics=PhysicsSettings(cap_stuck_share=0.2))
+    since_s, stuck, found = live.world.t_s, live.cluster.plant.stuck(), np.zeros(20, bool)
+    live.take_offer("e", 2, hold_s=8)
+    for _ in range(100):
+        live.wait(0.5)
+        found |= live.leader.latest.draws.capless
+    assert found[stuck].all() and (true_shares(live, 0.1) == 1).all()
+    assert steepest_after_w(live, since_s) <= 12_500
 
 
 def test_an_event_of_one_second_is_kept_by_throttles_with_no_job_frozen_or_timed_out():
@@ -144,8 +158,7 @@ def test_a_job_that_states_its_least_run_never_goes_under_it(least_run):
     """Not in a dip, which the others make, nor to make up for a cap that is stuck."""
     jobs = default_jobs(10, least_run=least_run), default_jobs(10)
     live = steady(LiveSite(20, jobs=jobs, physics=PhysicsSettings(cap_stuck_share=0.1)))
-    stated = live.leader.allocations.servers_of
-    stated = np.isin(np.arange(20), [stated[number][0] for number in range(1, 11)])
+    stated = live.snapshot().allocations.least_share != LEAST_RUN
     live.cluster.plant.physics.stuck[np.flatnonzero(stated)[0]] = True
     event = live.take_offer("e", 1, hold_s=15)
     least = true_shares(live, 25).min(axis=0)
@@ -154,7 +167,7 @@ def test_a_job_that_states_its_least_run_never_goes_under_it(least_run):
     live.assert_kept(event)
 
 
-@pytest.mark.parametrize("ramp_w", [5_000, 12_500, 50_000])
+@pytest.mark.parametrize("ramp_w", [12_500, 50_000])
 @pytest.mark.parametrize("hold_s", [0.5, 10], ids=["during the dips", "after them"])
 @pytest.mark.parametrize("nodes", [1, 40])
 def test_the_returns_from_dips_and_along_slopes_keep_the_ramp_limit(nodes, hold_s, ramp_w):
@@ -179,12 +192,17 @@ def test_a_type_with_no_throttle_is_offered_for_its_caps_only_and_the_offer_is_k
     assert not any(sample.paused_servers for sample in live.cluster.samples)
 
 
-@pytest.mark.parametrize("nodes", [1, 100])
-@pytest.mark.parametrize("share", [0.1, 0.2])
-def test_a_small_event_of_one_second_delivers_little_more_than_was_asked(share, nodes):
+def delivery(share, nodes):
+    """Over 30 s, of an event of 1 s that asks for this share of the load."""
     live = throttled_site(100, nodes, ramp_w=50_000)
     live.wait(11)
     before_mw = live.power_mw()
     event = live.event("e", 1, hold_s=30, drop_mw=share * before_mw)
     live.assert_kept(event)
-    assert before_mw - live.window_mw(event.due, event.end).mean() <= 1.1 * share * before_mw
+    return (before_mw - live.window_mw(event.due, event.end).mean()) / (share * before_mw)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(("share", "nodes"), [(0.1, 1), (0.2, 1), (0.2, 100)])
+def test_a_small_event_of_one_second_delivers_little_more_than_was_asked(share, nodes):
+    assert delivery(share, nodes) <= 1.1

@@ -26,7 +26,8 @@ def test_its_room_is_kept_either_way_and_no_more_than_that(servers, resumed):
             cluster.network.cut[cluster.servers[server].name] = 1
     cluster.leader().kill()
     live.wait(25)
-    unused_w = (answer.target_mw - live.power_mw()) * 1e6 - RESUME_W * (~running[paused]).sum()
+    kept_w = (GPU.min_cap_w - cluster.plant.draws()[paused]).sum()  # Their throttles are unknown.
+    unused_w = (answer.target_mw - live.power_mw()) * 1e6 - kept_w
     assert 0 < unused_w < RESUME_W
 
 

@@ -21,7 +21,7 @@ def test_ranks_that_wait_are_claimed_for_under_their_own_caps(uncapped):
     run, cap_w, nobody = view.run.copy(), view.cap_w.copy(), np.zeros(6, bool)
     run[gang[-1]], cap_w[gang[uncapped:]] = False, GPU.min_cap_w
     view = _as_reported(view, run, cap_w)
-    raises = wanted_raises(view, Plan.unlimited(view), nobody, nobody, nobody)
+    raises = wanted_raises(view, Plan.unlimited(view), nobody, nobody, nobody, 5e4)
     assert raises.servers.tolist() == [gang[-1]]
     rise_w = (np.minimum(cap_w[gang], WORK.busy_w) - GPU.idle_w).sum()
     assert rise_w <= raises.quick_w[0] <= 1.05 * rise_w

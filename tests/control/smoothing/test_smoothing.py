@@ -22,9 +22,13 @@ SWINGS = JobProfile("swings", "gpu", busy_w=6000, slowdown=0.5, swing=0.2, swing
 SOUND = PhysicsSettings(cap_stuck_share=0)
 
 
-def large_site(profile=SWINGS, smooth=True, physics=SOUND, limit_w=LIMIT_W, **more):
+def large_site(
+    profile=SWINGS, smooth=True, physics=SOUND, limit_w=LIMIT_W, pause="default", **more
+):
     layout = {"halls": 2, "smooth": smooth, "ramp_mw_per_s": limit_w / 1e6}
-    large = JobGroup("swings", 1, NODES, weight=30, pause="default", spread=True)
+    large = JobGroup(
+        "swings", 1, NODES, weight=30, pausable=pause != "never", pause=pause, spread=True
+    )
     tables = {"workloads": (WORK, profile), "jobs": (large, JobGroup("work", 4))}
     kinds = (replace(GPU, count=NODES + 4, min_cap_w=3000),)
     return LiveSite(layout=layout, physics=physics, server_types=kinds, **tables, **more)
@@ -98,7 +102,8 @@ def test_a_new_leader_knows_the_trough_that_an_event_hides():
 
 
 def test_a_cut_off_server_that_cannot_cap_neither_stalls_the_job_nor_has_it_capped():
-    live = large_site(physics=PhysicsSettings(cap_stuck_share=0.04))
+    """The job allows no throttle, by which that server would otherwise keep to its safe cap."""
+    live = large_site(physics=PhysicsSettings(cap_stuck_share=0.04), pause="never")
     [stuck] = np.flatnonzero(live.cluster.plant.stuck())
     assert live.snapshot().units.size[live.snapshot().units.row[stuck]] == NODES
     live.cluster.agents[stuck].kill()
@@ -107,14 +112,15 @@ def test_a_cut_off_server_that_cannot_cap_neither_stalls_the_job_nor_has_it_capp
 
 
 def test_a_refusal_names_the_job_that_holds_the_offer_down_but_not_to_the_grid(capsys):
-    refusal = large_site().event("e", 10, drop_mw=1)
+    refusal = large_site(pause="never").event("e", 10, drop_mw=1)
     holder = refusal.held_down_by[0]
-    assert (holder.job, holder.cause, holder.servers) == ("spread:1", "too_large", NODES)
+    assert (holder.job, holder.cause, holder.servers) == ("spread:1", "never_paused", NODES)
     assert visible(refusal, "grid").held_down_by[0].job == HIDDEN
     print_text(render_event(refusal))
     assert "job spread:1 on 24 servers" in capsys.readouterr().out
-    freed = large_site(limit_w=holder.needs_ramp_mw_per_s * 1.001e6).snapshot()
-    assert freed.units.pausable.all()
+    freed = large_site().event("e", 10, drop_mw=1)
+    assert not freed.held_down_by
+    assert freed.feasible_mw - refusal.feasible_mw == pytest.approx(holder.held_mw, rel=0.25)
 
 
 def test_status_says_how_far_and_how_fast_power_falls_with_no_controller():
