@@ -152,7 +152,10 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float)
         stride = np.maximum(job_w / size, LEAST_STRIDE_W) / span_w.clip(1)
         sloped_w = np.minimum(np.ceil(draws.order_w(draws.share(from_w) + stride)), draws.knee_w)
         cap_w = select(throttled, between(goal_w, from_w, sloped_w), cap_w)
-        slow_w, slope_w = slow_w * ~throttled, (draws.share(cap_w) - draws.share(from_w)) * span_w
+        # A slope begins where its throttle stands, so it takes the rest of a dip along.
+        dip = select(snapshot.flags[at] & leases.DIPPING != 0, inventory.rated_dip[at], 1.0)
+        slope_w = (draws.share(cap_w) - draws.share(from_w) * dip) * span_w * throttled
+        slow_w = slow_w * ~throttled
     quick_w, was_w = np.zeros_like(from_w), draws.running_w(from_w)
     if resumes.any():
         quick_w = resumes * (_resumed_w(snapshot, at) - draws.idle_w)
