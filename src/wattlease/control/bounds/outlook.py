@@ -114,7 +114,10 @@ class _Moving:
         fall_w = excess(was_w - self._top_w) * ~envelope.verified[servers]
         changes = envelope.changes
         throttled_w = changes.was_w[servers] - np.maximum(changes.bitten_w[servers], self._top_w)
-        self.by_throttle_w = between(throttled_w, 0, fall_w)
+        # One that has gone off is never read again, and no cap's failure could undo that fall.
+        self.by_throttle_w = between(
+            np.where(standing.off[servers], fall_w, throttled_w), 0, fall_w
+        )
         self._by_cap_w = fall_w - self.by_throttle_w
 
     def at(self, at: LeaseTime) -> tuple[Floats, Floats, Floats]:
