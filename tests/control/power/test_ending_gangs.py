@@ -49,7 +49,7 @@ def test_no_floor_rises_as_the_one_server_jobs_go():
     lone = view.units.servers(view.units.size == 1)
     for left_s in (1, 10):
         caches = (cache.beside([], lone & (np.cumsum(lone) <= gone)) for gone in range(13))
-        floors_w = np.array([x.floor(WHOLE_SITE, True, left_s).mean_w for x in caches])
+        floors_w = np.array([x.floor(WHOLE_SITE, True, left_s).power_w for x in caches])
         assert floors_w.max() - floors_w[0] < 10  # The covers for meters and caps move by watts.
 
 
@@ -82,7 +82,7 @@ def test_the_relays_keep_the_whole_offer_of_the_last_hall():
     ladder, cache = Ladder(live.snapshot()), live.agenda().floor_cache
     for hall in range(4):
         curve = ladder.from_caps(hall, 10)
-        assert curve.from_w - curve.mean_w.max() <= cache.floor(hall, True, 10).mean_w
+        assert curve.from_w - curve.mean_w.max() <= cache.floor(hall, True, 10).power_w
     assert_relays_keep(live, live.take_offer("e", 10, notice_s=10, hold_s=10, hall="3"))
 
 

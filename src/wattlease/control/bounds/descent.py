@@ -92,8 +92,8 @@ class Descent:
         if not throttled.any():
             return (self._risk(self.outset.drop_w, elapsed_s),)
         drop_w = select(throttled, self._before_cap_w - self._settled_w, self.outset.drop_w)
-        ignored_w = excess(self.capped_w - self._obeyed_w) * throttled
-        extra_w, chance = self.everywhere(ignored_w), self.everywhere(self._ignored)
+        extra_w = self.everywhere(self._if_ignored_w * throttled)
+        chance = self.everywhere(self._ignored)
         return self._risk(drop_w, elapsed_s), CapRisk(self.inventory.scopes, extra_w, chance)
 
     @derived
@@ -111,7 +111,8 @@ class Descent:
         elapsed_s, draws = self.left_s - self.reach_s, outset.draws
         dip_w = before_w - draws.bitten_w(outset.to_w, outset.from_cap_w, outset.throttles)
         level_w = self.after_cap_w(before_w, before_w - self._settled_w)
-        level_w = level_w - dip_w * float(cap_left(ratings, elapsed_s))
+        works = 1 - float(failed_cap_chance(ratings, elapsed_s))
+        level_w = level_w - dip_w * float(cap_left(ratings, elapsed_s)) * works
         left = throttle_left(ratings, elapsed_s - draws.lag_s)
         return level_w + excess(draws.running_w(outset.from_cap_w) - level_w) * left
 
@@ -122,7 +123,12 @@ class Descent:
 
     @derived
     def _throttled_w(self) -> Floats:
-        return self._obeyed_w + excess(self.capped_w - self._obeyed_w) * self._ignored
+        return self._obeyed_w + self._if_ignored_w * self._ignored
+
+    @derived
+    def _if_ignored_w(self) -> Floats:
+        """Its cap is not counted on then, as it will not be once the order is acknowledged."""
+        return excess(self.outset.level_w - self._obeyed_w)
 
     def after_cap_w(self, from_w: Floats, drop_w: Floats) -> Floats:
         """Where a figure has got to, from which the new cap takes `drop_w` in the end."""
