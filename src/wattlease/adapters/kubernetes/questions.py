@@ -12,8 +12,8 @@ from wattlease.adapters.kubernetes.tenants import PodFacts, Processors
 from wattlease.control.ramp_limit import largest_pulse_w
 from wattlease.kube.objects import KubeNode, NodeRequirement, NodeTerm, Pod
 from wattlease.model.api import ReserveStart
+from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
-from wattlease.model.slices import LEAST_RUN, LONGEST_STALL_S
 
 LEAST_SHARE = 0.001
 NAME_FIELD = "metadata.name"
@@ -64,7 +64,9 @@ class StartQuestions:
 
     def shape(self, facts: PodFacts) -> PodShape:
         terms = facts.rule.workload, facts.requested, facts.most, _node_choice(facts.pod)
-        return PodShape(facts.pod.metadata.namespace, *terms, facts.gang in self._hurried)
+        # A question cannot name a floor, and a grant for full speed covers any.
+        is_hurried = facts.gang in self._hurried or facts.rule.least_speed is not None
+        return PodShape(facts.pod.metadata.namespace, *terms, is_hurried)
 
     def request(self, gangs: list[list[PodFacts]]) -> ReserveStart | None:
         """Each pod counts as never sliced, on the kind of node where it would draw most.
@@ -153,6 +155,5 @@ class StartQuestions:
                 yield share * span_w, workload, share
 
 
-def _gentleness(rules: set[Rule]) -> tuple[float, float]:
-    least_run = max(rule.least_run or LEAST_RUN for rule in rules)
-    return least_run, min(rule.longest_stall_s or LONGEST_STALL_S for rule in rules)
+def _gentleness(rules: set[Rule]) -> float:
+    return max(rule.least_run or LEAST_RUN for rule in rules)
