@@ -6,6 +6,7 @@ import pytest
 from tests.control.live import LiveSite
 from tests.control.power.test_minute_ramp import LIMIT_MW
 from tests.lab.backends.simulated.stored import stored_plans
+from wattlease.control.metering.cap_probes import CapProber
 from wattlease.model.minute_ramp import MEAN_S
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.checks.means import means_before
@@ -37,9 +38,12 @@ def beyond_the_drop_mw(live, deadline_s):
     return answer.target_mw - means_w.min() / 1e6
 
 
-def test_caps_that_have_not_been_timed_do_not_land_on_top_of_the_pauses_for_a_quick_event():
+def test_caps_that_have_not_been_timed_do_not_land_on_top_of_the_pauses_for_a_quick_event(
+    monkeypatch,
+):
+    monkeypatch.setattr(CapProber, "tick", lambda *_: None)
     live = site_with_slow_caps(4.0)
-    assert live.snapshot().inventory.untimed.all()
+    assert live.snapshot().inventory.untimed.all() and live.snapshot().throttles.all()
     assert beyond_the_drop_mw(live, 3) <= LIMIT_MW
 
 

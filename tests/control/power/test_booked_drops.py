@@ -117,7 +117,7 @@ def test_a_drop_is_kept_when_time_limits_end_its_load_first(waiting):
     live.submit("job", servers=20, pause="freeze", time_limit_s=100)
     if waiting:
         live.submit("waiting", servers=20, pause="never")
-    live.wait(25)
+    live.settle(at_least_s=25)
     live.assert_kept(live.event("later", 10, notice_s=300, drop_mw=0.08))
 
 

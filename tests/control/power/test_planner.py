@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
+from tests.control.power.test_floors import EXACT
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.scopes import WHOLE_SITE
-from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+from wattlease_lab.scenario.schema import JobGroup
 
 WEIGHTS = 1, 3, 9, 27
 FULL_W = len(WEIGHTS) * WORK.busy_w
@@ -21,8 +22,7 @@ FULL_W = len(WEIGHTS) * WORK.busy_w
 @pytest.fixture(scope="module")
 def snapshot():
     jobs = tuple(JobGroup("work", 1, weight=weight) for weight in WEIGHTS)
-    physics = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
-    return LiveSite(len(WEIGHTS), physics=physics, jobs=jobs).snapshot()
+    return LiveSite(len(WEIGHTS), physics=EXACT, jobs=jobs).snapshot()
 
 
 def by_weight(snapshot, values):

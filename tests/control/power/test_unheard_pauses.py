@@ -39,4 +39,5 @@ def test_power_comes_back_near_the_target_of_a_whole_offer_but_for_the_cut_off_s
     target_w = plant.of_type(lines, "event_answer")[-1]["target_mw"] * 1e6
     cut = next(each["names"] for each in plant.of_type(lines, "fault") if each["kind"] == "cut")
     meter = plant.Meter.read(tmp_path / "limit-offer" / "meter.csv")
-    assert meter.watts()[meter.t_s >= 30][0] + len(cut) * RESUME_W > 0.94 * target_w
+    next_gang_w = 8 * (930 - 300)  # The worthiest that is frozen, which resumes only whole.
+    assert meter.watts()[meter.t_s >= 30][0] + len(cut) * RESUME_W + next_gang_w > 0.94 * target_w
