@@ -88,7 +88,8 @@ def test_parking_counts_only_with_switches_checkpoints_and_time(tmp_path):
         return 1e3 * (firm[-1]["at_99_mw"] - firm[2]["at_99_mw"])
 
     gains_kw = gain_kw(plain, "1"), gain_kw(switched, ""), gain_kw(switched, "1")
-    assert np.array(gains_kw) == pytest.approx([0, 10, 65], abs=5)
+    # Ten idle servers go off, and then 28 that were throttled to 1,750 W. Two may be cut off.
+    assert np.array(gains_kw) == pytest.approx([0, 10, 10 + 28 * 1.735], abs=5)
 
 
 @pytest.mark.slow

@@ -83,7 +83,9 @@ def test_no_server_is_ever_above_the_log_and_a_free_site_logs_nothing():
     for _ in range(700):
         live.wait(0.1)
         ceilings, table = logged_ceilings(live), live.leader.server_table
-        assert (np.array([x.oracle.cap_w for x in live.cluster.servers]) <= ceilings.cap_w).all()
+        cap_w = np.array([x.oracle.cap_w for x in live.cluster.servers])
+        level_w = GPU.idle_w + live.cluster.plant.physics.throttle * (cap_w - GPU.idle_w)
+        assert (level_w <= ceilings.cap_w + 0.01).all()
         assert (table.graces.extra_s <= ceilings.grace_s).all()
         assert (live.leader.view().running <= ceilings.run).all()
     assert live.power_mw() > 0.11

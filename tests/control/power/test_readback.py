@@ -101,6 +101,6 @@ def test_a_resume_leaves_room_for_a_stuck_cap_on_a_job_that_then_writes_a_checkp
     live.wait(5)
     snapshot = live.snapshot()
     paused = np.flatnonzero(~snapshot.run)[:1]
-    raises = Raises(paused, *np.zeros((4, 1)))
+    raises = Raises(paused, np.array([GPU.min_cap_w]), *np.zeros((4, 1)))
     gap_w = WORK.busy_w + GPU.checkpoint_w - GPU.min_cap_w
     assert hidden_w(snapshot, raises, WHOLE_SITE) == pytest.approx([gap_w], rel=0.05)

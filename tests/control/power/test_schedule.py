@@ -93,8 +93,10 @@ def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
     live.end_jobs(4)
     live.submit("job", servers=4, pause="freeze", time_limit_s=60)
     live.wait(15)
-    assert live.event("pause", 2, hold_s=40, limit_mw=0.005).result == "accepted"
-    live.wait(75)
+    live.take_offer("pause", 2, hold_s=40)
+    live.wait(20)
+    assert not live.cluster.plant.physics.running.any()
+    live.wait(55)
     assert live.state("job") == "running"
     live.wait(25)
     job = live.ask(api.GetJob("job"))
@@ -104,7 +106,7 @@ def test_a_job_is_stopped_at_its_time_limit_but_gets_back_what_an_event_took():
 def test_a_placement_counts_before_it_is_committed():
     live = LiveSite(jobs=(JobGroup("work", 10),))
     before_w = live.agenda().floor_cache.floor(-1, True).power_w
-    live.submit("gang", servers=8)
+    live.submit("gang", servers=8, pause="never")
     while not live.leader.arrivals.placing:
         live.wait(0.0002)
     assert live.leader.ledger.job_named["gang"].state == "queued"

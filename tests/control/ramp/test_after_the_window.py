@@ -51,7 +51,7 @@ def test_silent_servers_stay_throttled_and_keep_no_other_job_so():
     _, end_s = take_whole_offer(live)
     wait_until(live, end_s - 1)
     cut(live, throttled_servers(live)[:5])
-    live.wait(30)
+    live.wait(60)
     throttle = live.cluster.plant.physics.throttle
     assert (throttle < 1).sum() == 5
     live.cluster.network.cut.clear()

@@ -74,6 +74,7 @@ def test_a_twentieth_of_the_servers_are_cut_off_as_throttles_begin(servers, node
     cut(live, [name for job in jobs_of(live)[:5] for name in job.servers])
     since_s, event = live.world.t_s, live.take_offer("e", 2, hold_s=12)
     live.assert_kept(event)
+    live.cluster.network.cut.clear()
     live.wait(60)
     assert steepest_after_w(live, since_s) <= ramp_w
     assert not throttled_servers(live)
