@@ -1,19 +1,33 @@
 """A paused job passes from an earlier release's runner to this one, with its keeper and slicers."""
 
+import errno
+import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.formats.installs import NO_HISTORY, RELEASE_0_4, RELEASE_0_5, Install, in_history
+from tests.formats.installs import (
+    NO_HISTORY,
+    RELEASE_0_4,
+    RELEASE_0_5,
+    RELEASE_0_6,
+    Install,
+    in_history,
+)
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still
-from tests.runner.slices import slicers
+from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still, throttle
+from tests.runner.slices import slicers, workers
+from tests.runner.test_diskless_pauses import failing
+from wattlease.model.jobs import JobSpec
 from wattlease.model.slices import Pattern
+from wattlease.runner import procfs
+from wattlease.runner.groups import Cgroup
 from wattlease.runner.runner import ProcessRunner
-from wattlease.runner.slicing import SLICING, WAITING
+from wattlease.runner.slicing import WAITING
 
 pytestmark = [pytest.mark.full, pytest.mark.skipif(not in_history(RELEASE_0_4), reason=NO_HISTORY)]
 each_pause = pytest.mark.parametrize("how", ["step", "freeze", "slice"])
@@ -29,11 +43,11 @@ start = msgspec.json.decode(sys.argv[3], type=Start)
 
 class Server:
     def __init__(self, yard, folder, how, in_use=4):  # noqa: F811
-        commit = RELEASE_0_4 if in_use == 4 else RELEASE_0_5
+        commit = {4: RELEASE_0_4, 5: RELEASE_0_5, 6: RELEASE_0_6}[in_use]
         self.yard, self.how, self.release = yard, how, Install(folder).put_commit(commit)
         self.places = yard.folder / "a", yard.folder / "launched"
         pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
-        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, format=in_use)
+        self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, unused=in_use)
 
     def old(self, code):
         start = msgspec.json.encode(self.start)
@@ -51,14 +65,26 @@ class Server:
         self.old("runner.launch(start); runner.scan()")
         assert self.runs(self.new())
         self.old("runner.pause()")
-        (runner := self.new()).follow_format(5)
+        (runner := self.new()).moves_old_ranks = True
         assert scan(runner).paused and eventually(lambda: self.is_held(runner))
         return runner
 
     def check_orders(self, runner):
-        pause(runner)
-        assert eventually(lambda: self.is_held(runner))
+        """Once it is resumed, its old slicers go, and it takes every order as a new job does."""
+        old_slicers = self.slicers().keys()
         runner.resume()
+        eventually(lambda: scan(runner).least_share < 1)
+        eventually(lambda: not old_slicers & self.slicers().keys())
+        assert self.runs(runner)
+        throttle(runner)
+        (program,) = workers("stepper", self.yard.folder, 1)
+        for state in ("stopped", "running") * 2:
+            eventually(lambda state=state: is_stopped(program, runner) == (state == "stopped"))
+        throttle(runner, 1)
+        if self.how != "slice":
+            pause(runner)
+            assert stands_still(runner)
+            runner.resume()
         runner.save(1, hold=True)
         assert snapshot(runner, 1).progress_s > 0
         runner.release()
@@ -69,52 +95,57 @@ class Server:
 
     def is_held(self, runner):
         if self.how == "slice":
-            return list(self.slicers().values()) == [SLICING] * 2
+            return list(self.slicers().values()) == ["wattlease-slice"] * 2
         return stands_still(runner)
 
     def runs(self, runner):
         return eventually(lambda: set(self.slicers().values()) <= {WAITING}) and advances(runner)
 
 
-@each_pause
-def test_a_job_that_0_4_0_paused_is_adopted_and_moved_to_memory(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how)
-    runner = server.adopt_paused()
-    old_slicers = server.slicers().keys()
-    runner.resume()
-    eventually(lambda: scan(runner) and not old_slicers & server.slicers().keys())
-    assert (yard.folder / "a/ranks/1-1/paused").is_symlink() and server.runs(runner)
-    server.check_orders(runner)
+def is_stopped(program, runner):
+    cgroup = runner._instance().record.cgroup
+    return procfs.look(program.pid).state == "T" or bool(cgroup and Cgroup(Path(cgroup)).frozen())
 
 
 @each_pause
-def test_a_job_that_0_5_0_paused_is_adopted(yard, tmp_path, how):  # noqa: F811
-    server = Server(yard, tmp_path, how, in_use=5)
-    runner = server.adopt_paused()
-    runner.resume()
-    assert server.runs(runner)
-    server.check_orders(runner)
-
-
-@each_pause
-@pytest.mark.parametrize("in_use", [5, 6], ids=["before the raise", "once it is undone"])
-def test_0_5_0_pauses_and_resumes_a_job_that_began_here(yard, tmp_path, how, in_use):  # noqa: F811
+@pytest.mark.parametrize("in_use", [4, 5, 6])
+def test_a_job_that_an_earlier_release_paused_is_adopted_and_throttled(yard, tmp_path, how, in_use):  # noqa: F811
     server = Server(yard, tmp_path, how, in_use)
-    (runner := server.new()).launch(server.start)
-    assert scan(runner) and server.runs(runner)
-    server.old("runner.pause()")
-    assert eventually(lambda: server.is_held(runner))
-    server.old("assert runner.scan().paused; runner.resume()")
+    server.check_orders(server.adopt_paused())
+    assert (yard.folder / "a/ranks/1-1/unpaused").is_symlink()
+
+
+def test_another_schedulers_job_is_forgotten_so_that_the_leader_hands_it_over(yard, tmp_path):  # noqa: F811
+    server = Server(yard, tmp_path, "slice", in_use=6)
+    server.start = replace(server.start, spec=JobSpec("w", external="slurm:7"))
+    server.old("runner.launch(start); assert runner.scan()")
+    (runner := server.new()).moves_old_ranks = True
+    eventually(lambda: runner.scan() is None)
+    eventually(lambda: not server.slicers())
+    runner.launch(server.start)
+    assert all(scan(runner).least_share < 1 for _ in range(3))
+
+
+def test_a_job_of_0_4_0_moves_to_memory_if_its_disk_takes_no_pause(yard, tmp_path, monkeypatch):  # noqa: F811
+    server = Server(yard, tmp_path, "freeze")
+    server.old("runner.launch(start); runner.scan()")
+    runner = server.new()
+    assert server.runs(runner)
+    with failing(monkeypatch, errno.EROFS, server.places[0]):
+        pause(runner)
+    runner = server.new()
+    assert scan(runner).paused and eventually(lambda: server.is_held(runner))
+    runner.resume()
     assert server.runs(runner)
 
 
-@pytest.mark.parametrize("marked", [True, False], ids=["marked", "as begun by 0.2.0"])
-def test_a_job_hears_orders_after_going_back_and_a_second_upgrade(yard, tmp_path, marked):  # noqa: F811
+def test_a_pause_that_0_4_0_could_keep_only_in_its_spare_file_is_taken_over(yard, tmp_path):  # noqa: F811
     server = Server(yard, tmp_path, "freeze")
-    unmarked = "from wattlease.runner import marks; marks.mark = lambda *_: None; "
-    server.old(unmarked * (not marked) + "runner.launch(start); runner.scan()")
-    (runner := server.new()).follow_format(5)
-    eventually(lambda: scan(runner) and (yard.folder / "a/ranks/1-1/orders.json").is_symlink())
-    server.old("runner.save(1, False); runner.release()")
-    (runner := server.new()).save(2, hold=False)
-    assert snapshot(runner, 2) and server.runs(runner)
+    server.old("runner.launch(start); runner.scan()")
+    (spare := yard.folder / "launched.paused").write_bytes(b"paused")
+    record = server.places[0] / "active/1"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"spare": str(spare)}))
+    runner = server.new()
+    assert scan(runner).paused and not spare.exists()
+    runner.resume()
+    assert server.runs(runner)

@@ -99,7 +99,7 @@ class RankLifecycle:
         self.replies.clear()
         if saved and rank and rank.token == saved.token and saved not in replies:
             replies = *replies, saved
-        if rank is not None and (rank.exit_code or rank.ended_when_told):
+        if rank is not None and rank.exit_code:
             cause = rank.cause[:MAX_CAUSE]
             return *replies, Failed(rank.token, rank.exit_code, cause, rank.ran, rank.hopeless)
         if rank is None or rank.exit_code is not None:
@@ -261,7 +261,7 @@ class RankLifecycle:
     def _begin_upload(self, save: Save, rank: Rank) -> None:
         if snapshot := self._runner.snapshot(save.number):
             key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
-            transfer = self._shipper.upload(key, save.token, folder, save.stores, save.exact)
+            transfer = self._shipper.upload(key, save.token, folder, save.stores)
             self._upload = transfer, snapshot
 
     def _uploaded(self, save: Save, transfer: Transfer, local: LocalCheckpoint) -> Saved:

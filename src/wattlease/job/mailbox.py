@@ -4,7 +4,7 @@ import json
 import os
 import sys
 from contextlib import suppress
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, fields, replace
 from pathlib import Path
 from typing import Literal
 
@@ -49,8 +49,6 @@ class RankStatus:
     """The room that `saved` takes; 0 if the rank would have no use for a copy of it."""
     resumed: int = 0
     """The kept checkpoint that the program was given, and may still be reading."""
-    ended_when_told: bool = False
-    """A keeper from before 0.5 only takes its unmodified program to have finished."""
     rehearsal: Literal["due", "passed", "failed"] = "due"
     """What orders to save have shown of an unmodified program."""
     hopeless: bool = False
@@ -117,7 +115,8 @@ class Mailbox:
     def read_earlier_status(self) -> RankStatus:
         """What of another process's status still holds for one that takes its place."""
         with suppress(OSError, ValueError, TypeError):
-            was = RankStatus(**json.loads(self.status.read_bytes()))
+            said = json.loads(self.status.read_bytes())  # Perhaps by another release's library.
+            was = RankStatus(**{x.name: said[x.name] for x in fields(RankStatus) if x.name in said})
             left = max(was.saved, was.failed)
             return replace(was, waiting=False, held=0, progress_s=-1.0, left=left)
         return RankStatus()

@@ -52,7 +52,7 @@ def sections(folder: Path) -> dict:
         (folder / f"{name}.conf").symlink_to(Path(os.environ["D"], f"n{number}.conf"))
     paths = {"kubeconfig": f"{folder}/{{server}}.conf", "pod_cgroup_root": "/{server}"}
     kubernetes = {"namespaces": {"batch": {}}, "kubelet_grace_s": KUBELET_GRACE_S}
-    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False}}
+    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False, "probe_by_slices": True}}
 
 
 def mounting(*folders: str | Path) -> tuple[dict, dict]:
@@ -186,7 +186,7 @@ class EventStory:
 
         def is_measured() -> bool:
             status = client.status()
-            return status.steady and all(each.jobs_measured == each.jobs for each in status.stops)
+            return status.steady and all(each.lag_s is not None for each in status.throttles)
 
         eventually(lambda: time.sleep(0.5) or is_measured(), 180)
         time.sleep(BASELINE_S)
