@@ -14,20 +14,22 @@ from wattlease_lab.backends.simulated.network import NetworkConditions
 from wattlease_lab.backends.simulated.parts import PRODUCTION
 from wattlease_lab.backends.simulated.sum_oracle import looked_w
 from wattlease_lab.backends.simulated.world import ViolationError
+from wattlease_lab.scenario.schema import PhysicsSettings
 
 FIRST = np.array([0])
+SURE = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, throttle_fail_rate=0)
 
 
 class Paused:
     """Every server has just been told to pause. The test writes the first one's reports."""
 
     def __init__(self):
-        live = LiveSite(4)
+        live = LiveSite(4, physics=SURE)
         view = self.view = live.snapshot()
         self.table, self.now = live.leader.server_table, view.now
-        self.table.order(np.arange(4), view.inventory.min_cap_w, np.zeros(4, bool), view.now)
+        self.table.order(np.arange(4), view.floor_w, np.zeros(4, bool), view.now)
         last = live.leader._observer.last_look()
-        self.total = RunningSum(last, WHOLE_SITE, view.now + 1, view.now + 0.2)
+        self.total = RunningSum(last, WHOLE_SITE, view.now + 3, view.now + 0.2)
         self._unanswered_w = self.total.mean_w
 
     def report(self, after_s=0.01, **fields):
@@ -49,7 +51,7 @@ def test_a_server_counts_as_it_was_until_it_acknowledges_this_order_and_then_onl
     site = Paused()
     assert site.report() == 0
     assert site.obey(sequence=site.table.sequence[0] - 1) <= 0
-    whole_w = site.view.top_w[0] - site.view.inventory.idle_w[0]
+    whole_w = site.view.top_w[0] - site.view.floor_w[0]
     assert site.obey() == site.obey() == pytest.approx(whole_w, abs=1)
 
 

@@ -135,11 +135,12 @@ def test_a_resume_that_is_soon_taken_back_is_in_the_bound_throughout():
     paused = np.flatnonzero(~live.snapshot().running)
     samples, most_w = live.cluster.samples, 0
     before_w = samples[-1].site_w
-    table.order_raise(paused, table.cap_w[paused], clock.read())
+    floor_w = table.cap_w[paused]
+    table.order_raise(paused, live.leader.inventory.knee_w[paused], clock.read())
     for _ in range(400):
         view, count = live.snapshot(), len(samples)
         if samples[-1].site_w > 1.1 * before_w and table.run[paused].any():
-            table.order(paused, table.cap_w[paused], np.zeros(len(paused), bool), clock.read())
+            table.order(paused, floor_w, np.zeros(len(paused), bool), clock.read())
         live.wait(0.002)
         if len(samples) > count:  # The plant moves in steps, and is out of date between them.
             most_w = max(most_w, samples[-1].site_w)

@@ -16,12 +16,13 @@ pytestmark = pytest.mark.full
 
 @pytest.fixture(scope="module")
 def view():
-    """Hall 1 is silent, and no pause is sure to land within the 6 s that are left."""
+    """Hall 1 is silent, and no throttle is sure to land within the 6 s that are left."""
     jobs = (JobGroup("work", 20, pause="step", pause_s=8),)
     live = gentle_site(halls=2, mw_per_min=0.04, jobs=jobs)
     silence_hall(live, "1")
     live.wait(4)
-    return live.snapshot()
+    view = live.snapshot()
+    return replace(view, draws=replace(view.draws, lag_s=view.draws.lag_s + 8))
 
 
 def bridged(view, hall, past_caps_w):

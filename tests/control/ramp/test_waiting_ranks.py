@@ -8,6 +8,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
+from wattlease.control.frozen import thawed
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import wanted_raises
 from wattlease.model.leases import RUN
@@ -31,5 +32,7 @@ def _as_reported(view, run, cap_w):
     flags = np.where(run, view.flags, view.flags ^ RUN)
     envelope = copy(view.envelope)
     vars(envelope)["top_cap_w"] = cap_w
+    vars(envelope)["changes"] = changes = thawed(view.envelope.changes)
+    changes._cap_w[:] = cap_w
     later = view.now + view.ratings.cap_check_s + 1
     return replace(view, now=later, run=run, cap_w=cap_w, flags=flags, envelope=envelope)
