@@ -139,10 +139,11 @@ class Shed:
         spared = units.servers(units.tally(spared | view.allocations.leaving) > 0)
         lowest = Outset.of(view, view.top_w, view.floor_w)
         descent = Descent(view.inventory, lowest, *self._times_s(levels))
+        in_time = able & descent.throttled
         for servers, lowest_w, lower in (
-            (able & ~spared, descent.reached_w, self.floor),
+            (in_time & ~spared, descent.reached_w, self.floor),
             (inside, descent.capped_w, self.cap),
-            (able & spared, descent.reached_w, self.floor),
+            (in_time & spared, descent.reached_w, self.floor),
         ):
             if self._lower_cheapest(levels, servers, lowest_w, lower):
                 return
