@@ -1,5 +1,7 @@
 """How soon power comes back after a limit has leapt up, or a firing's cover has proved needless."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -74,10 +76,13 @@ def test_a_trimmed_ladder_spares_small_jobs_at_a_gangs_rung_and_has_the_same_top
     assert after_w[[rung + 1, RUNGS]] == pytest.approx(before_w[[rung + 1, RUNGS]])
 
 
-def test_a_pause_that_comes_too_late_does_not_hide_what_its_cap_gives():
+def test_a_throttle_that_comes_too_late_does_not_hide_what_its_cap_gives():
     live = LiveSite(40, jobs=(JobGroup("work", 40, pause="step", pause_s=3),))
     only_capped = LiveSite(40, jobs=(JobGroup("work", 40, pausable=False),))
-    late_w, capped_w = (
-        Ladder(each.snapshot()).from_now(2.0).mean_w[-1] for each in (live, only_capped)
+    view = live.snapshot()
+    views = (
+        replace(view, draws=replace(view.draws, lag_s=view.draws.lag_s + 3)),
+        only_capped.snapshot(),
     )
+    late_w, capped_w = (Ladder(each).from_now(2.0).mean_w[-1] for each in views)
     assert capped_w > 20_000 and late_w == pytest.approx(capped_w, rel=0.05)
