@@ -2,12 +2,12 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from tests.control.power.test_minute_ramp import gentle_site, silence_hall
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
-from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -16,12 +16,13 @@ pytestmark = pytest.mark.full
 
 @pytest.fixture(scope="module")
 def view():
-    """Hall 1 is silent, and no pause is sure to land within the 6 s that are left."""
+    """Hall 1 is silent, and no throttle is sure to land within the 6 s that are left."""
     jobs = (JobGroup("work", 20, pause="step", pause_s=8),)
     live = gentle_site(halls=2, mw_per_min=0.04, jobs=jobs)
     silence_hall(live, "1")
     live.wait(4)
-    return live.snapshot()
+    view = live.snapshot()
+    return replace(view, draws=replace(view.draws, lag_s=view.draws.lag_s + 8))
 
 
 def bridged(view, hall, past_caps_w):
@@ -31,7 +32,7 @@ def bridged(view, hall, past_caps_w):
     capped.cap(view.controlled)
     its = replace(its, ceiling_w=its.ceiling_w + capped.excess_w(its) - past_caps_w)
     for _ in range(3):
-        shed.bridge(Planner(view, its.at, [hall]), its)
+        shed.bridge(its, np.zeros_like(view.run))
     return shed
 
 
