@@ -1,10 +1,10 @@
-"""A shared server's tenants change while its slices go on, and offers allow for unsliced ones."""
+"""A shared server's tenants change while it is throttled, and offers allow for unslowed ones."""
 
 import pytest
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
-from wattlease.control.metering import stop_probes
+from wattlease.control.metering import throttle_probes
 from wattlease.model import api
 from wattlease_lab.scenario.schema import JobGroup
 
@@ -44,10 +44,10 @@ def test_a_new_leader_tells_a_server_of_tenants_that_it_missed():
     live.cluster.network.cut.update([server])
     live.ask(amendment(live, "job-1", left_alone=("service",)))
     live.cluster.leader().kill()
-    assert not live.cluster.plant.physics.unsliced.any()
+    assert not live.cluster.plant.physics.unslowed.any()
     live.cluster.network.cut.clear()
     live.wait(6)
-    assert live.cluster.plant.physics.unsliced.sum() == 0.25
+    assert live.cluster.plant.physics.unslowed.sum() == 0.25
 
 
 def test_an_unsliced_share_lowers_the_offer_from_its_amendment_on():
@@ -59,16 +59,24 @@ def test_an_unsliced_share_lowers_the_offer_from_its_amendment_on():
 
 
 @pytest.mark.parametrize("change", [{"revision": 3}, {"revision": 0}, {"in_gang": True}])
-def test_an_amendment_out_of_turn_or_of_the_pattern_is_refused(change):
+def test_an_amendment_out_of_turn_or_into_a_gang_is_refused(change):
     live = shared_site(0.0)
     assert live.ask(amendment(live, "job-1", sliced=("9",), **change)).code == "conflict"
 
 
-def test_a_shared_servers_stop_is_measured_again_in_time(monkeypatch):
-    monkeypatch.setattr(stop_probes, "SHARED_AGAIN_S", 100.0)
+def test_a_type_whose_servers_are_all_shared_is_timed_on_them_and_again_in_time(monkeypatch):
+    monkeypatch.setattr(throttle_probes, "AGAIN_S", 100.0)
     live = shared_site(0.25)
-    jobs = live.leader.ledger.state.jobs.values()
-    assert max(job.stop.left for job in jobs) < 0.1
+    assert live.status().throttles[0].left < 0.1
     wake_unsliced_tenants(live)
     live.wait(180)
-    assert min(job.stop.left for job in jobs) > 0.2
+    assert live.status().throttles[0].left > 0.2
+
+
+def test_tenants_that_are_left_alone_do_not_make_a_types_throttle_look_weak():
+    shared = JobGroup("work", 18, pause="default", unsliced_share=0.25)
+    live = LiveSite(SERVERS, jobs=(shared, JobGroup("work", 6, pause="default", weight=9)))
+    for job in live.cluster.genesis.running[:18]:
+        live.ask(amendment(live, job.id, left_alone=("service",)))
+    live.assert_kept(live.take_offer("all", 5, hold_s=10))
+    assert live.status().throttles[0].left == 0

@@ -44,7 +44,7 @@ class ThrottleProber:
         over = np.bincount(types[self.throttled], minlength=count) > 0
         if free and view.now < self._until:
             over &= np.bincount(types[self.throttled & ~told], minlength=count) == 0
-        self.speeds.watch(view, over)
+        self.speeds.watch(view, self.throttled, over)
         if over.any():
             self.throttled = self.throttled & ~over[types]
         if free and not self.throttled.any():
@@ -60,7 +60,7 @@ class ThrottleProber:
             return
         types, draw_w = self._inventory.type[units.heads], view.estimate_w
         telling = view.controlled & view.staying
-        telling &= (view.flags & leases.NO_THROTTLE == 0) & (view.allocations.tenants_revision < 0)
+        telling &= view.flags & leases.NO_THROTTLE == 0
         telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
         ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
         ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
@@ -71,6 +71,10 @@ class ThrottleProber:
         soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
         # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
         soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
+        # Tenants that are left alone make a throttle look weak, so their servers are a last resort.
+        unslowed = view.allocations.unsliced_share[units.heads]
+        np.minimum.at(least := np.ones(len(wanted)), types[soon], unslowed[soon])
+        soon &= unslowed <= least[types]
         able = soon & (units.tally(~ready) == 0)
         self._due = bool((soon & doubted[types] & (starting | able)).any())
         if waits:

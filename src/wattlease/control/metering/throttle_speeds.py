@@ -49,14 +49,15 @@ class ThrottleSpeeds:
         found = (self._found.get(name) for name in self._names)
         return np.array([x is None or (x.samples < LEAST_SAMPLES and x.is_poor) for x in found])
 
-    def watch(self, view: SiteSnapshot, probed: Mask) -> None:
-        """`probed` has the types whose probes are over, so that no more samples will come."""
+    def watch(self, view: SiteSnapshot, probed: Mask, over: Mask) -> None:
+        """`probed` has servers. `over` has the types whose probes will give no more samples."""
         readings = view.envelope.server_table.readings
         told = (readings["throttle_s"] >= 0) & view.responsive
+        told &= probed | (view.allocations.unsliced_share == 0)
         if len(at := np.flatnonzero(told)):
             kinds = self._inventory.type[at]
             for kind in np.unique(kinds).tolist():
-                if len(its := at[kinds == kind]) >= LEAST_SAMPLES or probed[kind]:
+                if len(its := at[kinds == kind]) >= LEAST_SAMPLES or over[kind]:
                     self.timed_at[kind] = view.now
                     self._conclude(kind, *(readings[x][its] for x in _RESULT))
         if self._found != self._ledger.state.throttles:
