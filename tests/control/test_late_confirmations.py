@@ -23,7 +23,7 @@ def test_a_one_second_offer_is_refused_while_every_relay_is_short_of_cpu_and_tak
     live.assert_kept(live.take_offer("again", 1))
 
 
-def sliced_site_with_its_budget_spent():
+def throttled_site_with_its_budget_spent():
     jobs = (
         JobGroup("work", 48, pause="default", least_run=0.1),
         JobGroup("work", 12, pausable=False),
@@ -53,14 +53,14 @@ def hold_messages(live, senders, receivers, for_s):
     ("senders", "receivers"), [("servers", "relays"), ("relays", "controllers")]
 )
 def test_an_order_that_was_obeyed_at_once_counts_so_however_late_its_report_is(senders, receivers):
-    live = sliced_site_with_its_budget_spent()
+    live = throttled_site_with_its_budget_spent()
     hold_messages(live, senders, receivers, 0.9)
     assert_truly_kept(live, live.take_offer("e", 1, hold_s=5))
 
 
 @pytest.mark.parametrize("late_s", [0.5, 0.64])
 def test_the_first_orders_are_enough_though_they_take_all_the_time_that_the_offer_allows(late_s):
-    live = sliced_site_with_its_budget_spent()
+    live = throttled_site_with_its_budget_spent()
     servers = frozenset(server.name for server in live.cluster.servers)
     live.cluster.network.conditions.append(NetworkConditions(receivers=servers, distance_s=late_s))
     event = live.take_offer("e", 1, hold_s=5)
@@ -69,7 +69,7 @@ def test_the_first_orders_are_enough_though_they_take_all_the_time_that_the_offe
 
 
 def test_an_order_that_arrives_too_late_for_power_to_fall_is_not_counted():
-    live = sliced_site_with_its_budget_spent()
+    live = throttled_site_with_its_budget_spent()
     offer_mw = live.event("?", 1, drop_mw=99).feasible_mw
     hold_messages(live, "relays", "servers", 0.88)
     assert live.event("e", 1, drop_mw=offer_mw).result == "refused"
@@ -77,7 +77,7 @@ def test_an_order_that_arrives_too_late_for_power_to_fall_is_not_counted():
 
 def test_the_leader_takes_no_whole_look_for_answers_that_cannot_yet_be_enough():
     """On shared cores those looks slow the relays that the answers have to come through."""
-    live = sliced_site_with_its_budget_spent()
+    live = throttled_site_with_its_budget_spent()
     offer_mw = live.event("?", 1, drop_mw=99).feasible_mw
     servers = frozenset(server.name for server in live.cluster.servers)
     live.cluster.network.conditions.append(NetworkConditions(receivers=servers, delay_s=0.6))
@@ -90,8 +90,8 @@ def test_the_leader_takes_no_whole_look_for_answers_that_cannot_yet_be_enough():
     assert len(looks) <= 16
 
 
-def test_an_offer_is_confirmed_with_the_ripple_that_slices_will_have_at_its_deadline():
-    """Slices are taller until their caps have settled, which is long before a 10 s deadline."""
+def test_an_offer_is_confirmed_by_what_its_orders_will_give_at_its_deadline():
+    """Throttled servers draw more until their caps have settled, long before a 10 s deadline."""
     jobs = (
         JobGroup("work", 1, nodes=4, pause="default"),
         JobGroup("work", 5, pause="default"),

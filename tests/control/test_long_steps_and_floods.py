@@ -10,7 +10,7 @@ from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.plan import Flood
 
 LONG_STEP_S = 0.84
-"""A round at 240,000 servers with sliced jobs."""
+"""A round at 240,000 servers with throttled jobs."""
 LONGEST_STEP_S = 1.5
 STARVED = 50
 """How many times longer an answer takes on a machine that the flood itself has filled."""

@@ -22,7 +22,7 @@ def start_jobs(live, count, **spec):
     live.settle(at_least_s=25)
 
 
-def test_a_gang_that_began_too_large_for_slices_is_not_counted_on_under_a_higher_ramp():
+def test_a_gang_that_began_under_a_lower_ramp_limit_gives_what_is_offered_under_a_higher_one():
     live = LiveSite(4, changeable=True, jobs=(), layout=QUICK)
     applied(live, ramp_mw_per_s=0.006)
     start_jobs(live, 2, servers=2)

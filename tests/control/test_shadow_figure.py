@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.control.test_switching import switch
-from tests.lab.backends.simulated.sites import WORK
+from tests.lab.backends.simulated.sites import GPU
 from wattlease.model import api
 from wattlease.model.rollout import Rollout
 from wattlease_lab.scenario.schema import JobGroup
@@ -14,10 +14,11 @@ SERVERS = 40
 LAYOUT = {"halls": 2, "rack_size": 10, "ramp_mw_per_s": 0.1}
 
 
-def never_under_control(workload=WORK):
-    """Its jobs are sliced, as those are that say nothing."""
+def never_under_control(throttle=True):
+    """Its jobs may only be throttled, like all that say nothing."""
     jobs = (JobGroup("work", SERVERS, pause="default"),)
-    tables = {"jobs": jobs, "workloads": (workload,), "layout": LAYOUT}
+    kind = replace(GPU, count=SERVERS, true_throttle=throttle)
+    tables = {"jobs": jobs, "server_types": (kind,), "layout": LAYOUT}
     return LiveSite(SERVERS, changeable=True, control=Rollout(), **tables)
 
 
@@ -34,15 +35,17 @@ def test_what_would_be_firm_is_within_a_tenth_of_the_real_offer_and_says_what_is
     refusal = live.event("e", 10, drop_mw=0.95 * shadow.rehearsal[2].firm_mw)
     assert refusal.rehearsal.accepted and "not yet measured" in refusal.rehearsal.reason
     assert refusal.rehearsal.jobs_sliced
-    assert [(x.workload, x.jobs, x.jobs_measured) for x in shadow.stops] == [("work", SERVERS, 0)]
+    assert [(x.server_type, x.servers, x.left) for x in shadow.throttles] == [
+        ("gpu", SERVERS, None)
+    ]
     for would, real in zip(shadow.rehearsal, offer_after_switching_on(live).firm, strict=True):
         assert would.firm_mw == pytest.approx(real.firm_mw, rel=0.1)
     assert all(x.unmeasured_mw > x.firm_mw / 3 for x in shadow.rehearsal[:3])
 
 
 @pytest.mark.slow
-def test_stops_that_give_nothing_cost_no_more_than_was_unmeasured_and_one_rack_shows_it():
-    live = never_under_control(replace(WORK, true_queue_s=5.0))
+def test_throttles_that_give_nothing_cost_no_more_than_was_unmeasured_and_one_rack_shows_it():
+    live = never_under_control(throttle=False)
     before = live.ask(api.GetOffer()).rehearsal[2]
     after = offer_after_switching_on(live, hall="0", rack="0-gpu-0").rehearsal[2]
     real = offer_after_switching_on(live).firm[2]

@@ -42,7 +42,7 @@ def fired(deadline_s, down_s, event_mw=0.0, mw=MW, of_offer=None):
 @pytest.mark.parametrize(
     ("deadline_s", "down_s", "event_mw"), [(1, 3, 0), (10, 14, 0), (10, 3, 0.01)]
 )
-def test_jobs_that_ran_throughout_add_no_doubt_for_their_slices(deadline_s, down_s, event_mw):
+def test_jobs_that_ran_throughout_add_no_doubt_for_their_throttles(deadline_s, down_s, event_mw):
     trace, doubt = fired(deadline_s, down_s, event_mw)
     event = trace.event
     assert event.baseline_mw - event.target_mw == pytest.approx(MW)
@@ -52,7 +52,7 @@ def test_jobs_that_ran_throughout_add_no_doubt_for_their_slices(deadline_s, down
     assert "too_little_load" not in [each.reason for each in event.evidence]
 
 
-def test_a_firing_beside_a_sliced_event_is_reported_as_owing_what_was_sold():
+def test_a_firing_beside_a_throttling_event_is_reported_as_owing_what_was_sold():
     trace, _ = fired(10, 3, event_mw=0.04, mw=0.008)
     assert trace.figures.counted_from_mw - trace.figures.owed_mw == pytest.approx(0.008)
 

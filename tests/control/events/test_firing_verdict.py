@@ -1,4 +1,4 @@
-"""The bound on sliced servers is both true and close, from a second after they are paused."""
+"""The bound on throttled servers is both true and close, from a second after their orders."""
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from wattlease_lab.scenario.schema import JobGroup
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
 
-def test_a_quick_firing_on_sliced_jobs_is_judged_kept():
+def test_a_quick_firing_on_throttled_jobs_is_judged_kept():
     live = LiveSite(40, jobs=(JobGroup("work", 40, pause="default"),))
     period = live.world.calendar(3), live.world.calendar(900)
     live.ask(api.BookReserve(ReserveRequest("r", 0.055, *period, 1, 10)))
@@ -26,15 +26,15 @@ def test_a_quick_firing_on_sliced_jobs_is_judged_kept():
 
 
 @pytest.mark.parametrize("swing", [0.0, 0.2])
-def test_the_bound_covers_first_slices_whose_caps_are_still_falling(swing):
+def test_the_bound_covers_throttled_servers_whose_caps_are_still_falling(swing):
     jobs = (JobGroup("work", 10, nodes=2, pause="slice"),)
     work = replace(WORK, swing=swing, swing_period_s=3.0)
     live = LiveSite(20, layout={"ramp_mw_per_s": 0.2}, jobs=jobs, workloads=(work,))
     live.take_offer("e", 2)
-    in_pattern = 0
+    plant, falling = live.cluster.plant, 0
     for _ in range(50):
         live.wait(0.05)
         view = live.snapshot()
-        in_pattern += (view.envelope.unsettled_slices & ~view.envelope.newly_sliced).any()
-        assert live.cluster.plant.draws().sum() <= confirmed(view, view.now)[WHOLE_SITE].high_w
-    assert in_pattern > 20
+        falling += plant.throttles().min() < 1 and live.world.now < plant.physics._caps_settle_at
+        assert plant.draws().sum() <= confirmed(view, view.now)[WHOLE_SITE].high_w
+    assert falling > 20

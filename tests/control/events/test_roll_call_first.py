@@ -50,7 +50,7 @@ def test_relays_that_are_too_slow_for_a_second_trip_get_no_orders():
     assert answer.result == "refused" and live.leader.server_table.run.all()
 
 
-def test_a_large_site_takes_no_head_start():
+def test_a_large_site_waits_for_its_servers_too():
     live = gentle_site()
     live.leader.is_large = True
     live.wait(0.5)

@@ -101,7 +101,7 @@ def test_an_adapter_that_stops_checking_in_is_shown_as_silent_by_every_leader(li
 
 
 @pytest.mark.slow
-def test_a_reserve_is_whole_under_a_limit_that_slices_hold_well_under_its_floor():
+def test_a_reserve_is_whole_under_a_limit_that_throttles_hold_well_under_its_floor():
     live = LiveSite(12, jobs=(JobGroup("work", 12, pause="default"),))
     live.wait(0.2)
     live.load_mw = live.power_mw()

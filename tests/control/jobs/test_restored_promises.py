@@ -91,18 +91,15 @@ def test_a_job_keeps_what_it_had_left_of_its_time_limit(in_the_backup):
     assert live.state("job") == "failed"
 
 
-def test_an_adopted_job_has_its_team_and_the_slices_that_it_was_told():
+def test_an_adopted_job_has_its_team_and_the_least_share_that_it_was_told():
     live = BackedUp(2, jobs=())
-    ratings = live.cluster.site.ratings
-    live.change(ratings=replace(ratings, clock_error_s=0.25))
-    live.ask(api.SubmitJob("job", replace(SPEC, pause="slice"), team="ml"))
+    live.ask(api.SubmitJob("job", replace(SPEC, pause="slice", least_run=0.4), team="ml"))
     live.wait(8)
-    live.change(ratings=ratings)
-    before, duties = live.ask(api.GetJob("job")), live.leader.allocations.duties()
+    before = live.ask(api.GetJob("job"))
     live.restore()
     job = live.ask(api.GetJob("job"))
     assert (job.team, job.submitted_by) == ("ml", before.submitted_by)
-    assert live.leader.allocations.duties() == pytest.approx(duties)
+    assert live.snapshot().allocations.least_share.min() == pytest.approx(0.4, rel=0.01)
 
 
 def test_a_job_that_ended_with_no_checkpoint_does_not_run_again():

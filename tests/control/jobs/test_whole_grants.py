@@ -14,7 +14,7 @@ def names_of(live, rows):
     return tuple(live.cluster.site.servers[row].name for row in rows)
 
 
-def test_a_job_that_a_booking_can_slice_may_run_on():
+def test_a_job_that_a_booking_can_throttle_may_run_on():
     live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 20),))
     report(live)
     book_with_room(live, 0.001)

@@ -160,12 +160,13 @@ def test_servers_that_are_off_now_count_in_full_in_the_seconds_when_they_were_on
     assert np.mean(said_w) / 1e6 == pytest.approx(true_mw(live, since_s - 5, since_s), rel=0.02)
 
 
-def test_a_job_whose_slices_never_stop_is_not_paused_to_be_measured():
-    live = LiveSite(4, jobs=(JobGroup("work", 2, pause="slice"),))
+def test_a_job_that_must_always_run_is_not_throttled_to_time_its_type():
+    live = LiveSite(4, jobs=())
     live.submit("unbroken", pause="slice", least_run=1.0)
     for _ in range(40):
         live.wait(0.5)
-        assert not live.leader.probes.stops.pauses(live.leader.latest.now).any()
+        assert not live.leader.probes.throttles.throttled.any()
+    assert live.state("unbroken") == "running" and live.status().steady
 
 
 @pytest.mark.parametrize("ago_s", [0.6, 1.4, 5, 10.3])

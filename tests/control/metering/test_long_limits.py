@@ -105,7 +105,7 @@ def test_a_limit_that_the_jobs_cannot_reach_caps_none_of_them():
 
 
 @pytest.mark.parametrize("how", [LimitedSite.stand, LimitedSite.hold_by_an_event])
-def test_sliced_jobs_save_on_time(how):
+def test_throttled_jobs_save_on_time(how):
     live = LimitedSite(
         JobGroup("work", 24, pause="default", checkpoint_every_s=120, checkpoint_gb=1)
     )
@@ -113,7 +113,7 @@ def test_sliced_jobs_save_on_time(how):
     live.wait(60)
     since_s = live.world.t_s
     live.wait(145)
-    assert live.status().servers.paused > 6
+    assert (live.cluster.plant.throttles() < 1).sum() > 6
     acks = [x for x in live.cluster.history if isinstance(x, CheckpointAck) and x.t_s > since_s]
     assert len({x.job for x in acks}) == 24
     live.assert_under_the_limit()

@@ -1,4 +1,4 @@
-"""A sliced server's reading is placed in its period by the meter's true lag, not by its rating."""
+"""Throttled servers' readings prove an event kept, whatever their meters' true lag."""
 
 import pytest
 

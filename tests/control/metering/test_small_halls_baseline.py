@@ -1,8 +1,8 @@
-"""A hall of ten servers whose load steps up, and one of which is sliced, just before an event."""
+"""A hall of ten servers whose load steps up, and one of which is throttled, just before an event."""
 
 import pytest
 
-from tests.control.jobs.test_parking_after_slices import three_halls_park
+from tests.control.jobs.test_parking_after_throttles import three_halls_park
 from wattlease_lab.backends.simulated.run import Run
 
 

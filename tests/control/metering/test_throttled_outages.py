@@ -1,4 +1,4 @@
-"""A report's mean, when jobs are sliced and only the relays saw part of the window."""
+"""A report's mean, when jobs are throttled and only the relays saw part of the window."""
 
 import pytest
 

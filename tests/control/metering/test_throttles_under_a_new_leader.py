@@ -1,4 +1,4 @@
-"""A new leader does not take each reading from inside a slice for a new order."""
+"""A new leader does not take the reading of a throttled server for a new order."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Parking that is promised while the last event's slices are still being ended."""
+"""Parking that is promised while the last event's throttles are still being lifted."""
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ pytestmark = pytest.mark.full
 
 
 def three_halls_park(number, more_s):
-    """30 servers, most of them sliced, whose ramp has room to release one job at a time."""
+    """30 servers, most of them throttled, whose ramp has room to release one job at a time."""
     plan = stored_plans()[61230138]
     events = tuple(
         event if event.hall is None else replace(event, deadline_s=event.deadline_s + more_s)
