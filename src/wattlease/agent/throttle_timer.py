@@ -7,9 +7,11 @@ from wattlease.model.site import ServerType
 from wattlease.model.timing import LeaseTime, Ratings
 
 SETTLED, STILL, UNDER_WAY = 0.03, 0.02, 0.6
-"""Of the fall. It is over once less than the first is left, or once two readings differ by less
-than the second, with less than the third left."""
-POLL_S = 0.05
+"""Of the fall. It is over once less than the first is left, or once it has gained less than the
+second in `STILL_S`, with less than the third left."""
+BEGUN = 0.9
+"""With less than this left, the meter has begun to show the fall."""
+EARLY_POLL_S, POLL_S, STILL_S = 0.13, 0.05, 0.19
 LATE_S = 0.1
 """A first reading that comes later than this cannot tell a slow throttle from one as rated."""
 LONGEST_S = 3.0
@@ -18,13 +20,19 @@ TOLD_FOR_S = 5.0
 
 
 class ThrottleTimer:
-    """It reads the meter as the throttle should have bitten, and again once the cap has too."""
+    """It reads the meter as the throttle should have bitten, and again once the cap has too.
+
+    A meter that is quicker than rated would hide a slow throttle's lag. So it also looks a few
+    times before the meter should show anything, and counts from the first look that shows a fall.
+    """
 
     __slots__ = (
         "_began_at",
+        "_check_s",
         "_end_at",
         "_first_left",
         "_from_w",
+        "_gained_at",
         "_goal",
         "_kind",
         "_lag_s",
@@ -32,6 +40,7 @@ class ThrottleTimer:
         "_result",
         "_share",
         "_took_s",
+        "_watches_start",
         "read_at",
     )
 
@@ -60,7 +69,9 @@ class ThrottleTimer:
         self._kind, self._from_w, self._share, self._goal = kind, from_w, share, goal
         self._began_at, self._lag_s, self._took_s = now, ratings.meter_lag_s, None
         self._last: tuple[float, float] | None = None
-        self.read_at = now + ratings.throttle_check_s
+        """The time and the share left, at the last reading that showed a gain."""
+        self._check_s = ratings.throttle_check_s - self._lag_s
+        self._watch_start(1.0, now)
         self._end_at = now + ratings.cap_check_s if share >= goal else inf
 
     def give_up(self) -> None:
@@ -74,27 +85,37 @@ class ThrottleTimer:
 
     def read(self, draw_w: float, now: LeaseTime) -> None:
         idle_w, span_w = self._kind.idle_w, self._from_w - self._kind.idle_w
-        if not draw_w or (self._took_s is None and not self._last and now > self.read_at + LATE_S):
+        first = self._took_s is None and not self._last and not self._watches_start
+        if not draw_w or (first and now > self.read_at + LATE_S):
             self.give_up()
         elif self._took_s is None:
             left = ((draw_w - idle_w) / span_w - self._share) / (1 - self._share)
-            self._follow_fall(left, now)
+            (self._watch_start if self._watches_start else self._follow_fall)(left, now)
         else:
             capped_w = min(span_w, self._kind.min_cap_w - idle_w)
             left = (draw_w - idle_w - self._goal * capped_w) / ((1 - self._goal) * span_w)
             self._conclude(self._took_s, max(left, self._first_left), now)
+
+    def _watch_start(self, left: float, now: LeaseTime) -> None:
+        elapsed_s = now - self._began_at
+        if left < BEGUN:
+            self._lag_s = min(self._lag_s, elapsed_s)
+        self._watches_start = elapsed_s + EARLY_POLL_S < self._lag_s
+        shown_at = self._began_at + self._lag_s + self._check_s
+        self.read_at = now + EARLY_POLL_S if self._watches_start else shown_at
 
     def _follow_fall(self, left: float, now: LeaseTime) -> None:
         last = self._last
         shown_s = now - self._began_at - self._lag_s if last else 0.0
         if left < SETTLED:
             self._took_s, self._first_left = shown_s, left
-        elif last and left < UNDER_WAY and abs(left - last[1]) < STILL:
-            self._took_s, self._first_left = last[0], (left + last[1]) / 2
         elif shown_s > LONGEST_S:
             self._conclude(LONGEST_S, 1.0, now)
             return
-        self._last = shown_s, left
+        elif not last or left < last[1] - STILL:
+            self._last, self._gained_at = (shown_s, left), now
+        elif left < UNDER_WAY and now > self._gained_at + STILL_S:
+            self._took_s, self._first_left = last[0], (left + last[1]) / 2
         self.read_at = now + POLL_S if self._took_s is None else max(self._end_at, now + POLL_S)
 
     def _conclude(self, took_s: float, left: float, now: LeaseTime) -> None:

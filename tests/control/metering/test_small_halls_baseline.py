@@ -1,4 +1,4 @@
-"""A hall of ten servers whose load steps up, and one of which is throttled, just before an event."""
+"""A hall of ten servers whose load steps up, with one of them throttled, just before an event."""
 
 import pytest
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.control.metering.test_reports import ask
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
-from wattlease.agent.throttle_timer import ThrottleTimer
+from wattlease.agent.throttle_timer import EARLY_POLL_S, ThrottleTimer
 from wattlease.cli.throttle_text import throttle_summary
 from wattlease.control.metering import throttle_probes
 from wattlease.control.metering.tries import PROMPT_TRIES
@@ -99,7 +99,7 @@ def test_a_slow_throttle_is_found_and_the_whole_offer_is_then_kept(settle_s, met
     jobs = (JobGroup("work", SERVERS, pause="default"),)
     live = LiveSite(SERVERS, layout=LAYOUT, jobs=jobs, physics=physics)
     [seen] = live.status().throttles
-    assert seen.lag_s == pytest.approx(settle_s - physics.pause_settle_s, abs=0.15)
+    assert 0.9 * settle_s - EARLY_POLL_S <= physics.pause_settle_s + seen.lag_s <= 1.35 * settle_s
     live.assert_kept(live.take_offer("e", 1, hold_s=10))
 
 
