@@ -29,6 +29,8 @@ class ThrottleProber:
         self._until = LONG_AGO
         self._tries = Tries(len(inventory.site.server_types))
         self._due = False
+        self._cap_w, self._ordered_at = inventory.peak_w, np.full(inventory.count, LONG_AGO)
+        """Each server's order, and since when. Both are followed only while a probe is wanted."""
 
     @property
     def busy(self) -> bool:
@@ -63,6 +65,10 @@ class ThrottleProber:
         telling &= view.flags & leases.NO_THROTTLE == 0
         telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
         ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
+        # An agent times nothing until its last cap has settled, even one that took no power.
+        self._ordered_at[view.cap_w != self._cap_w], self._cap_w = now, view.cap_w
+        rested_s = view.ratings.cap_check_s + view.inventory.site.timing.raise_s
+        ready &= self._ordered_at < now - rested_s
         ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
         ready &= view.envelope.server_table.readings["throttle_s"] < 0
         # A gang runs at its slowest server's pace, so all of it may dip.
