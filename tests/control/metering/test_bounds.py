@@ -15,16 +15,15 @@ def test_tallies_prove_the_lower_of_two_neighbours_and_nothing_across_a_gap():
     assert least_w == pytest.approx([87.3, 0, 19.4])
 
 
-def told(at, paused):
+def told(at):
     power_w = np.full(len(at), 100.0)
-    return Told(np.array(at), power_w, power_w, power_w, 0 * power_w, np.array(paused))
+    return Told(np.array(at), power_w, power_w, power_w)
 
 
 def test_one_relay_proves_what_the_other_missed_but_nothing_beyond_its_own_tallies():
-    series = [told([0, 1.1, 5], [0, 0, 0]), told([0.3, 0.8, 1.3], [0, 0, 2])]
-    least_w, variance = proved_by_any_w(np.array([0.1, 0.5, 1, 3]), series, np.array([1.0, 9, 4]))
+    series = [told([0, 1.1, 5]), told([0.3, 0.8, 1.3])]
+    least_w = proved_by_any_w(np.array([0.1, 0.5, 1, 3]), series)
     assert least_w == pytest.approx([0, 97, 97, 0])
-    assert variance.tolist() == [0, 0, 13, 0]
 
 
 @pytest.mark.parametrize(("reachable", "least_w"), [(True, GPU.idle_w), (False, GPU.off_w)])
@@ -34,7 +33,7 @@ def test_a_silent_server_is_known_to_draw_only_what_its_switch_shows(reachable, 
         live.cluster.network.cut[server.name] += 1
         live.cluster.plant.set_cut(server.index, not reachable)
     live.wait(12)
-    terms = ReadTerms(live.snapshot(), ())
+    terms = ReadTerms(live.snapshot())
     low_w, high_w = terms.low_w(), terms.level_w
     assert low_w[:5] == pytest.approx(least_w)
     assert high_w[:5] == pytest.approx(GPU.min_cap_w, rel=0.01)

@@ -50,23 +50,23 @@ class LimitedSite(LiveSite):
 
 
 @pytest.mark.parametrize("limit_kw", [105, 150])
-def test_a_new_job_has_its_draw_learned_and_its_stop_measured(limit_kw):
+def test_a_new_job_has_its_draw_learned_and_counts_with_its_throttle(limit_kw):
     live = LimitedSite(JobGroup("work", 21, pause="default"))
     live.stand(limit_kw)
-    job, servers = live.start("new", "odd")
+    _, servers = live.start("new", "odd")
     assert live.snapshot().likely.high_w[servers] == pytest.approx(6800, rel=0.02)
-    assert job.stop is not None and job.stop.left == 0
+    assert live.snapshot().throttles[servers].all()
     assert not live.snapshot().turns.uncapped[servers].any()
     live.assert_under_the_limit()
 
 
 @pytest.mark.parametrize(("limit_kw", "weight"), [(100, 2), (122, 1)])
-def test_a_gang_too_large_to_be_uncapped_is_launched_and_measured_under_its_cap(limit_kw, weight):
+def test_a_gang_too_large_to_be_uncapped_is_launched_and_counted_under_its_cap(limit_kw, weight):
     live = LimitedSite(JobGroup("work", 18))
     live.stand(limit_kw)
-    job, servers = live.start("gang", "work", weight, servers=6, pause="freeze")
+    _, servers = live.start("gang", "work", weight, servers=6, pause="freeze")
     assert not live.snapshot().measured[servers].any()
-    assert job.stop is not None and job.stop.left == 0
+    assert live.snapshot().throttles[servers].all()
     live.assert_under_the_limit()
 
 

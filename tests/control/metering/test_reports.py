@@ -82,9 +82,9 @@ def test_the_figures_are_the_plants(kind, seed):
 @pytest.mark.parametrize(("kind", "verdict"), [("pause", "missed"), ("cut", "unknown")])
 def test_silent_servers_prove_a_miss_only_if_their_switches_show_them_on(kind, verdict):
     """One that is out of all reach may have lost power, or its job may have ended."""
-    deep = offer("e", 10, 50, 5)
+    deep = offer("e", 10, 60, 5)
     silence = ScenarioFault(kind, "agent", at_s=10.1, share=0.7)
-    run, outcome = play(deep, duration_s=72, faults=(silence,), jobs=(JobGroup("work", 40),))
+    run, outcome = play(deep, duration_s=82, faults=(silence,), jobs=(JobGroup("work", 40),))
     true = outcome.figures.events[-1]
     assert true.peak_mw > 1.03 * true.target_mw
     assert report(run, true.id).trace.event.verdict == verdict
