@@ -32,6 +32,7 @@ class Throttler:
         "_check_at",
         "_device",
         "_dip_factor",
+        "_dip_shows",
         "_failures",
         "_given_up_until",
         "_goal",
@@ -67,6 +68,8 @@ class Throttler:
         """The most that the server can draw with no throttle, until its cap has bitten."""
         self._failures = self._traits = 0
         self._over_level = self._shared = False
+        self._dip_shows = False
+        """A dip is over, but the meter has yet to show that."""
         self.timer = ThrottleTimer()
 
     @property
@@ -80,7 +83,8 @@ class Throttler:
         if not self.level_w:
             return self._traits
         over = leases.OVER_THROTTLE if self._failures else 0
-        return self._traits + over + (leases.DIPPING if self._is_dipping else 0)
+        dipping = self._is_dipping or self._dip_shows
+        return self._traits + over + (leases.DIPPING if dipping else 0)
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -156,6 +160,7 @@ class Throttler:
         if now >= self.timer.read_at:
             self.timer.read(draw_w, now)
         if now >= self._check_at:
+            self._dip_shows = False
             self._check(draw_w, now)
         if self._asked < self._goal:
             self._step(now)
@@ -224,7 +229,7 @@ class Throttler:
             # No meter can tell an ignored loosening from a job that wants no more.
             self._command(self._asked)
         if self._asked == self._goal:
-            self._slope_ends_at = -inf
+            self._dip_shows, self._slope_ends_at = self._slope_ends_at == -inf, -inf
             self._await_check(now)
             self.timer.await_end(self._ratings, now)
 
