@@ -55,7 +55,7 @@ def test_a_restarted_controller_names_the_one_that_it_waits_for():
 
 
 @pytest.mark.parametrize(
-    ("pausable", "remedy"), [(False, Remedy.ALLOW_PAUSES), (True, Remedy.GIVE_NOTICE)]
+    ("pausable", "remedy"), [(False, Remedy.ALLOW_THROTTLES), (True, Remedy.GIVE_NOTICE)]
 )
 def test_offers_and_refusals_begin_with_what_to_change(pausable, remedy):
     live = LiveSite(6, jobs=(JobGroup("work", 6, pausable=pausable),))

@@ -8,14 +8,14 @@ from wattlease.model.jobs import MAX_SPEC_BYTES, ExitCheckpoint
 from wattlease_lab.scenario.schema import JobGroup
 
 
-def test_a_job_whose_stop_is_being_measured_says_so():
+def test_a_job_whose_throttle_is_being_timed_says_so():
     live, reasons = LiveSite(20, jobs=()), set()
     for number in range(12):
         live.submit(f"j{number}")
     for _ in range(120):
         live.wait(0.25)
-        reasons |= {x.why for x in live.ask(api.ListJobs()).items if x.action == "paused"}
-    assert any("to measure what a stop gives" in why for why in reasons)
+        reasons |= {x.why for x in live.ask(api.ListJobs()).items if x.sliced}
+    assert any("to measure what its cap or throttle gives" in why for why in reasons)
 
 
 def test_a_job_that_a_booking_keeps_waiting_is_listed_as_held_back():

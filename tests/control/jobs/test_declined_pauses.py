@@ -1,4 +1,4 @@
-"""A server whose clock is in doubt slices no gang. That costs the gang neither saves nor speed."""
+"""A server may decline to freeze its rank. That costs the gang neither saves nor speed."""
 
 import pytest
 
@@ -7,24 +7,23 @@ from wattlease.model import api
 from wattlease_lab.plant.server import PlantServer
 from wattlease_lab.scenario.schema import JobGroup
 
-GANGS = (JobGroup("work", 10, 2, pause="default", checkpoint_gb=1, checkpoint_every_s=10),)
+GANGS = (JobGroup("work", 10, 2, checkpoint_gb=1, checkpoint_every_s=10),)
 
 
 @pytest.fixture
-def doubt(monkeypatch):
-    """Call it to put every server's clock in doubt, as the real runner then behaves."""
+def decline(monkeypatch):
+    """Call it to have every server say that its rank cannot be frozen."""
     scan = PlantServer.scan
 
-    def scan_in_doubt(server):
+    def declining_scan(server):
         if rank := scan(server):
             rank.pausable = False
         return rank
 
-    def doubt():
-        monkeypatch.setattr(PlantServer, "scan", scan_in_doubt)
-        monkeypatch.setattr(PlantServer, "clock_in_doubt", lambda _: True)
+    def decline():
+        monkeypatch.setattr(PlantServer, "scan", declining_scan)
 
-    return doubt
+    return decline
 
 
 def jobs(live):
@@ -37,19 +36,18 @@ def assert_all_are_saved(live):
     assert all(x.checkpoint != y.checkpoint for x, y in zip(before, jobs(live), strict=True))
 
 
-def test_gangs_that_start_on_such_servers_are_saved_and_can_be_parked(doubt):
-    doubt()
+def test_gangs_that_start_on_such_servers_are_saved_and_can_be_parked(decline):
+    decline()
     live = LiveSite(20, jobs=GANGS)
     live.wait(30)
     assert_all_are_saved(live)
     live.assert_kept(live.take_offer("e", 200, hold_s=15))
 
 
-def test_an_events_pause_that_was_never_obeyed_is_withdrawn(doubt, monkeypatch):
+def test_an_events_pause_that_was_never_obeyed_is_withdrawn(decline):
     live = LiveSite(20, jobs=GANGS)
     live.take_offer("e", 10, hold_s=50, notice_s=10)
-    doubt()
-    monkeypatch.setattr(PlantServer, "clock_in_doubt", lambda _: False)  # It is not yet reported.
+    decline()
     live.wait(25)
     assert not live.snapshot().run.all()
     live.wait(100)

@@ -27,15 +27,15 @@ def test_each_halls_offer_is_kept(number, more_s):
     assert Run(three_halls_park(number, more_s)).play().violations == []
 
 
-def test_no_cap_is_raised_while_a_sliced_job_waits_to_run_and_be_parked(monkeypatch):
+def test_no_cap_is_raised_while_a_throttled_job_waits_to_run_and_be_parked(monkeypatch):
     cycle, order_raise, waited, raised = Governor.apply, ServerTable.order_raise, [], []
 
     def watched_cycle(governor, given, planned, snapshot, *rest):
         raised.clear()
         cycle(governor, given, planned, snapshot, *rest)
-        waiting = given.parking.next_up & snapshot.draws.sliced & (governor._ramp.waiting_w > 0)
-        if (waiting & ~snapshot.run & ~snapshot.top_run).any():
-            waited.append(any(snapshot.run[servers].any() for servers in raised))
+        waiting = given.parking.next_up & snapshot.throttled & (governor._ramp.waiting_w > 0)
+        if (waiting & (snapshot.top_cap_w < snapshot.inventory.knee_w)).any():
+            waited.append(any((~snapshot.throttled[servers]).any() for servers in raised))
 
     def watched_raise(server_table, servers, *rest, **named):
         raised.append(servers)
