@@ -11,6 +11,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [ranks-with-no-state](ranks-with-no-state.md): telling a worker from a rank that has yet to save.
 - [footprints](footprints.md): when each commitment holds the site down, and how far, worked out once for all who ask.
 - [format-6](format-6.md): what pins format 5, and how format 4 is read now that no daemon runs in it.
+- [format-7](format-7.md): why all daemons are upgraded together, and how bookings are checked before that.
 - [cost-of-the-worst-fixes](cost-of-the-worst-fixes.md): the leader's time before and after, plans that passed by chance, and what testers made of the fixes.
 - [calls](calls.md): every change is decided once, and late copies expire.
 - [told-programs](told-programs.md): judging an unmodified program's answer to an order. **Superseded** by [owners-check](owners-check.md).
@@ -193,6 +194,9 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [cap-split](cap-split.md): dividing a server's cap among its chips.
 - [device-threads](device-threads.md): waiting on hardware without holding up a lease.
+- [gpu-throttle](gpu-throttle.md): from a share of the draw to a locked clock, and what no GPU has shown yet.
+- [bmc-accounts](bmc-accounts.md): stale passwords, accounts that may only read, and BMCs with two systems.
+- [unsafe-defaults](unsafe-defaults.md): GPUs that a type does not state, a first guard's cap, and safe caps near idle.
 - [redfish-differences](redfish-differences.md): BMCs that differ, and why `doctor` writes.
 - [openadr](openadr.md): an adapter with no state. Replacing a modified event is mostly **superseded** by [openadr-modifications](openadr-modifications.md).
 - [openadr-modifications](openadr-modifications.md): a grid's modification amends our events.
@@ -241,6 +245,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
 - [relay-roofline](relay-roofline.md): where a relay's 31 µs a server go, and why only larger relays would reach 20.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
+- [where-the-time-goes](where-the-time-goes.md): each stage of an event at 150,000 and 12,000 servers, beside its limit.
+- [timeline](timeline.md): timing each event without delaying it, and naming what it waited for.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
 - [renewal-cost](renewal-cost.md): what a renewal costs an agent and a relay, and what each saving gave.

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.terminal import Exit, fail
+from wattlease.cli.terminal import Exit, fail, warn
 
 if TYPE_CHECKING:
     from wattlease.model.site import Site
@@ -40,6 +40,15 @@ def load_cluster(path: Path) -> "Site":
         return fleet_file.load(path) or load_site(path)
 
 
+def review_site(path: Path, site: "Site") -> None:
+    """For the commands that put a site file into force, or say whether they would."""
+    from wattlease.config.sitefile.review import review
+
+    with explaining_errors():
+        for warning in review(path, site):
+            warn(f"warning: {warning}")
+
+
 def load_site(path: Path) -> "Site":
     """Read the site file, and have each of its sections checked by the code that uses it."""
     from wattlease.adapters.dnp3 import settings as dnp3_settings
@@ -63,4 +72,4 @@ def load_site(path: Path) -> "Site":
         "store": lambda site: sitefile.section(site, "store", StoreSettings),
     }
     with explaining_errors():
-        return sitefile.load(path, checks)
+        return sitefile.load(path, checks, lambda text: warn(f"warning: {text}"))
