@@ -16,7 +16,7 @@ def wait_to(live, t_s):
 def test_a_later_reserve_is_not_sold_what_a_firing_may_keep_of_an_event(booked_s):
     live = LiveSite()
     assert book(live, "long", 0.012, hold_s=200).result == "accepted"
-    assert live.event("e", 10, 20, drop_mw=0.035).result == "accepted"
+    assert live.event("e", 10, 20, drop_mw=0.025).result == "accepted"
     live.wait(1)
     if booked_s < 25:
         take_offer(live, "later", 0.95, from_s=185)
