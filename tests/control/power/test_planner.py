@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 
 from tests.control.live import LiveSite
+from tests.control.power.test_floors import EXACT
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.limits import Limit, binding
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.scopes import WHOLE_SITE
-from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
+from wattlease_lab.scenario.schema import JobGroup
 
 WEIGHTS = 1, 3, 9, 27
 FULL_W = len(WEIGHTS) * WORK.busy_w
@@ -21,8 +22,7 @@ FULL_W = len(WEIGHTS) * WORK.busy_w
 @pytest.fixture(scope="module")
 def snapshot():
     jobs = tuple(JobGroup("work", 1, weight=weight) for weight in WEIGHTS)
-    physics = PhysicsSettings(cap_fail_rate=0, cap_stuck_share=0, meter_noise=0, meter_bias=0)
-    return LiveSite(len(WEIGHTS), physics=physics, jobs=jobs).snapshot()
+    return LiveSite(len(WEIGHTS), physics=EXACT, jobs=jobs).snapshot()
 
 
 def by_weight(snapshot, values):
@@ -60,11 +60,11 @@ def test_a_job_that_must_run_to_be_parked_is_paused_last(snapshot):
     assert plan_for(snapshot, 0.2 * FULL_W, spared=cheapest).paused.all()
 
 
-def bridged(snapshot, drop_w, left_s, **options):
+def bridged(snapshot, drop_w, left_s, spared=False):
     now = snapshot.now
     limit = Limit("e", 0, WHOLE_SITE, FULL_W - drop_w, FULL_W, now, now + left_s, now + 60)
     wanted, shed = levels(limit, snapshot), Shed(snapshot)
-    shed.bridge(Planner(snapshot, wanted.at, [WHOLE_SITE], **options), wanted)
+    shed.bridge(wanted, np.full(len(WEIGHTS), spared))
     assert shed.excess_w(wanted) <= 0
     return by_weight(snapshot, shed.run), by_weight(snapshot, shed.cap_w < GPU.peak_w)
 
@@ -74,9 +74,8 @@ def test_a_short_deadline_pauses_the_cheapest_jobs_and_no_more(snapshot):
 
 
 def test_spared_jobs_are_capped_before_any_is_paused(snapshot):
-    everyone = np.ones(len(WEIGHTS), bool)
-    assert bridged(snapshot, 2000, 3, spared=everyone) == ([1, 1, 1, 1], [1, 1, 0, 0])
-    assert bridged(snapshot, 7000, 3, spared=everyone) == ([0, 1, 1, 1], [1, 1, 1, 1])
+    assert bridged(snapshot, 2000, 3, spared=True) == ([1, 1, 1, 1], [1, 1, 0, 0])
+    assert bridged(snapshot, 7000, 3, spared=True) == ([0, 1, 1, 1], [1, 1, 1, 1])
 
 
 @pytest.mark.parametrize("seed", range(20))
