@@ -132,6 +132,10 @@ class _Moving:
             failed_w = failed_w + excess(began_w - failed_w) * left
         worst_w = np.maximum(took_w + self._by_cap_w, failed_w)
         took_w = took_w + self._by_cap_w * cap_left(ratings, elapsed_s)
+        if self._draws.lag_s.any():  # A cap may overtake a slow throttle.
+            capped_w = self._envelope.changes.falling_cap_w(self.servers, at)
+            capped_w = np.maximum(capped_w, self._draws.running_w(self._draws.knee_w))
+            took_w = np.minimum(took_w, np.maximum(capped_w, self._top_w))
         lapsed_s = at - self._lapse_at
         lapsing_w = excess(took_w - self._leaseless_w) * (1 - cap_left(ratings, lapsed_s))
         return took_w - lapsing_w, worst_w, failed_cap_chance(ratings, lapsed_s) * (lapsing_w > 0)
