@@ -22,7 +22,7 @@ def test_jobs_that_resume_under_a_higher_least_cap_keep_to_the_ramp_limit():
     live.take_offer("e", 5, hold_s=15)
     live.wait(8)
     assert live.apply(**edited(live, "server_types", min_cap_w=4700.0)).applied
-    live.ask(api.AmendEvent("e", 1, limit_mw=0.1))
+    live.ask(api.AmendEvent("e", 1, limit_mw=0.13))
     assert live.apply(**edited(live, "server_types", min_cap_w=6000.0)).applied
     live.wait(40)
     t_s, power_w = np.array([(x.t_s, x.site_w) for x in live.cluster.samples]).T

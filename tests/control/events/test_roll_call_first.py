@@ -101,7 +101,8 @@ def test_an_offer_leaves_slow_relays_time_for_the_roll_call():
         live.wait(0.5)
         return live.event("?", 1, drop_mw=99).feasible_mw
 
-    assert 0.3 < offer_mw(LIMIT_MW) / offer_mw(None) < 0.5
+    # Half the servers can be ordered, and the cover for ignored throttles comes out of that half.
+    assert 0.2 < offer_mw(LIMIT_MW) / offer_mw(None) < 0.5
 
 
 def test_servers_that_are_lost_as_their_orders_leave_cost_a_fall_but_no_false_promise():

@@ -146,7 +146,7 @@ def undisturbed():
 def test_the_steps_are_all_that_a_move_has():
     others = {step.split()[1] for step in undisturbed().passed - set(STEPS)}
     assert set(STEPS) <= undisturbed().passed
-    measuring = {"MeasureStop", "StopMeasured", "StopsMeasured", "CapsTimed"}
+    measuring = {"ThrottlesTimed", "CapsTimed"}
     assert others <= {"Release", "InventoryChanged", *measuring}
 
 

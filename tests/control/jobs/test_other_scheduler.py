@@ -13,6 +13,7 @@ from tests.runner.sites import SCENARIO
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import LEAST_SHARE
 from wattlease.model.reserves import ReserveRequest
 from wattlease_lab.scenario.schema import JobGroup, parse
 
@@ -135,7 +136,8 @@ def test_a_start_that_joins_one_part_of_a_job_leaves_only_caps_for_all_its_parts
         spec = JobSpec("work", servers=len(names), pause="freeze", external="slurm:1")
         assert live.ask(api.SubmitJob(f"part{hall}", spec, names)).id
     live.wait(30)
-    assert added_w(live, api.ReserveStart("work", 1, pause="never", shares=True)) >= 12 * 3500
+    start = api.ReserveStart("work", 1, pause="never", shares=True)
+    assert added_w(live, start) >= 12 * 3500 * (1 - LEAST_SHARE)
 
 
 def test_no_event_slows_a_job_whose_limit_a_silent_adapter_cannot_move():

@@ -253,11 +253,11 @@ def test_a_lagging_meter_proves_nothing_to_a_leader_that_did_not_see_the_load_fa
 
 def test_a_meter_that_lost_two_phases_is_not_cleared_by_the_low_load_of_an_event():
     metered = Metered(lambda true_w: true_w + 110e3)
-    request = api.EventRequest("e", deadline_s=20, hold_s=60, limit_mw=0.183)
+    request = api.EventRequest("e", deadline_s=20, hold_s=60, limit_mw=0.187)
     assert ask(metered.run, api.SubmitEvent(request), views.EventView).result == "accepted"
     metered.shown = lambda true_w: (true_w + 110e3) * 0.4
     metered.world.run_for(70)
-    assert max(each.site_w for each in metered.cluster.samples[-100:]) + 110e3 <= 183e3
+    assert max(each.site_w for each in metered.cluster.samples[-100:]) + 110e3 <= 187e3
     assert metered.fault()
 
 

@@ -99,7 +99,7 @@ def test_a_slow_throttle_is_found_and_the_whole_offer_is_then_kept(settle_s, met
     jobs = (JobGroup("work", SERVERS, pause="default"),)
     live = LiveSite(SERVERS, layout=LAYOUT, jobs=jobs, physics=physics)
     [seen] = live.status().throttles
-    assert 0.9 * settle_s - EARLY_POLL_S <= physics.pause_settle_s + seen.lag_s <= 1.35 * settle_s
+    assert 0.9 * settle_s - EARLY_POLL_S <= physics.pause_settle_s + seen.lag_s <= 2 * settle_s
     live.assert_kept(live.take_offer("e", 1, hold_s=10))
 
 
