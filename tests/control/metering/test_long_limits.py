@@ -50,23 +50,23 @@ class LimitedSite(LiveSite):
 
 
 @pytest.mark.parametrize("limit_kw", [105, 150])
-def test_a_new_job_has_its_draw_learned_and_its_stop_measured(limit_kw):
+def test_a_new_job_has_its_draw_learned_and_counts_with_its_throttle(limit_kw):
     live = LimitedSite(JobGroup("work", 21, pause="default"))
     live.stand(limit_kw)
-    job, servers = live.start("new", "odd")
+    _, servers = live.start("new", "odd")
     assert live.snapshot().likely.high_w[servers] == pytest.approx(6800, rel=0.02)
-    assert job.stop is not None and job.stop.left == 0
+    assert live.snapshot().throttles[servers].all()
     assert not live.snapshot().turns.uncapped[servers].any()
     live.assert_under_the_limit()
 
 
 @pytest.mark.parametrize(("limit_kw", "weight"), [(100, 2), (122, 1)])
-def test_a_gang_too_large_to_be_uncapped_is_launched_and_measured_under_its_cap(limit_kw, weight):
+def test_a_gang_too_large_to_be_uncapped_is_launched_and_counted_under_its_cap(limit_kw, weight):
     live = LimitedSite(JobGroup("work", 18))
     live.stand(limit_kw)
-    job, servers = live.start("gang", "work", weight, servers=6, pause="freeze")
+    _, servers = live.start("gang", "work", weight, servers=6, pause="freeze")
     assert not live.snapshot().measured[servers].any()
-    assert job.stop is not None and job.stop.left == 0
+    assert live.snapshot().throttles[servers].all()
     live.assert_under_the_limit()
 
 
@@ -105,7 +105,7 @@ def test_a_limit_that_the_jobs_cannot_reach_caps_none_of_them():
 
 
 @pytest.mark.parametrize("how", [LimitedSite.stand, LimitedSite.hold_by_an_event])
-def test_sliced_jobs_save_on_time(how):
+def test_throttled_jobs_save_on_time(how):
     live = LimitedSite(
         JobGroup("work", 24, pause="default", checkpoint_every_s=120, checkpoint_gb=1)
     )
@@ -113,7 +113,7 @@ def test_sliced_jobs_save_on_time(how):
     live.wait(60)
     since_s = live.world.t_s
     live.wait(145)
-    assert live.status().servers.paused > 6
+    assert (live.cluster.plant.throttles() < 1).sum() > 6
     acks = [x for x in live.cluster.history if isinstance(x, CheckpointAck) and x.t_s > since_s]
     assert len({x.job for x in acks}) == 24
     live.assert_under_the_limit()

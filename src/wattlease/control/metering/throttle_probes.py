@@ -29,6 +29,8 @@ class ThrottleProber:
         self._until = LONG_AGO
         self._tries = Tries(len(inventory.site.server_types))
         self._due = False
+        self._cap_w, self._ordered_at = inventory.peak_w, np.full(inventory.count, LONG_AGO)
+        """Each server's order, and since when. Both are followed only while a probe is wanted."""
 
     @property
     def busy(self) -> bool:
@@ -44,7 +46,7 @@ class ThrottleProber:
         over = np.bincount(types[self.throttled], minlength=count) > 0
         if free and view.now < self._until:
             over &= np.bincount(types[self.throttled & ~told], minlength=count) == 0
-        self.speeds.watch(view, over)
+        self.speeds.watch(view, self.throttled, over)
         if over.any():
             self.throttled = self.throttled & ~over[types]
         if free and not self.throttled.any():
@@ -60,9 +62,13 @@ class ThrottleProber:
             return
         types, draw_w = self._inventory.type[units.heads], view.estimate_w
         telling = view.controlled & view.staying
-        telling &= (view.flags & leases.NO_THROTTLE == 0) & (view.allocations.tenants_revision < 0)
+        telling &= view.flags & leases.NO_THROTTLE == 0
         telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
         ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
+        # An agent times nothing until its last cap has settled, even one that took no power.
+        self._ordered_at[view.cap_w != self._cap_w], self._cap_w = now, view.cap_w
+        rested_s = view.ratings.cap_check_s + view.inventory.site.timing.raise_s
+        ready &= self._ordered_at < now - rested_s
         ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
         ready &= view.envelope.server_table.readings["throttle_s"] < 0
         # A gang runs at its slowest server's pace, so all of it may dip.
@@ -72,6 +78,10 @@ class ThrottleProber:
         # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
         soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
         soon &= units.tally(view.flags & leases.STOPS != 0) == 0
+        # Tenants that are left alone make a throttle look weak, so their servers are a last resort.
+        unslowed = view.allocations.unsliced_share[units.heads]
+        np.minimum.at(least := np.ones(len(wanted)), types[soon], unslowed[soon])
+        soon &= unslowed <= least[types]
         able = soon & (units.tally(~ready) == 0)
         self._due = bool((soon & doubted[types] & (starting | able)).any())
         if waits:
