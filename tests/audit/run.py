@@ -34,7 +34,7 @@ def scenario_of(seed):
     return replace(
         small,
         seed=seed,
-        site=replace(small.site, controllers=(3, 5)[seed % 2], stores=4, slice_gap_mw=None),
+        site=replace(small.site, controllers=(3, 5)[seed % 2], stores=4),
         physics=replace(small.physics, true_cap_stuck_share=0.0),
         server_types=tuple(replace(kind, boot_s=5) for kind in small.server_types),
         jobs=tuple(replace(job, count=max(1, job.count * 3 // 4)) for job in small.jobs),

@@ -11,7 +11,7 @@ from wattlease_lab.promised import ALLOWED_FACTOR
 from wattlease_lab.record import Floats
 
 REACHED_S = 4.4
-"""A target counts as reached once it has been kept for this long: two periods of the slices."""
+"""A target counts as reached once it has been kept for this long, and not just touched."""
 
 
 class Owing(NamedTuple):

@@ -37,8 +37,7 @@ _CPU: dict[str, Any] = {"idle_w": 300.0, "min_cap_w": 930.0, "peak_w": 1500.0, "
 
 
 def random_scenario_toml(seed: int) -> str:
-    tables = msgspec.to_builtins(random_scenario(seed))
-    return msgspec.toml.encode(_without_none(tables)).decode()
+    return msgspec.toml.encode(_without_none(msgspec.to_builtins(random_scenario(seed)))).decode()
 
 
 def _without_none(value: Any) -> Any:
@@ -57,7 +56,7 @@ def random_scenario(seed: int) -> Scenario:
         scenario = trouble(rng, scenario)
     if rng.random() < 0.7:
         scenario = troubles.with_default_jobs(rng, scenario)
-        scenario = troubles.with_sliced_gangs(scenario, rng.choice((0, 2, 4)))
+        scenario = troubles.with_room_for_gangs(scenario, rng.choice((0, 2, 4)))
     return scenario
 
 

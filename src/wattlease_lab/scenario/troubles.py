@@ -1,15 +1,15 @@
-"""Drawn changes to a scenario that the controller is not told of, and jobs that must be sliced."""
+"""Drawn changes to a scenario that the controller is not told of, and jobs that allow only a throttle."""
 
 from math import ceil
 from random import Random
 
 from msgspec.structs import replace
 
-from wattlease.model.slices import LARGEST_PULSE
+from wattlease.model.lever import LARGEST_PULSE
 from wattlease_lab.scenario.schema import JobGroup, JobProfile, Scenario
 
 FIRST_REQUEST_S = 20.0
-"""No request comes sooner on worse hardware or with queues, so that stops can be measured."""
+"""No request comes sooner on worse hardware or with queues, so that throttles can be timed."""
 _TWIN = "{}-unmodified"
 
 
@@ -42,15 +42,15 @@ def _impatient(rng: Random, profile: JobProfile) -> JobProfile:
     )
 
 
-def with_sliced_gangs(scenario: Scenario, gang: int) -> Scenario:
-    """At least the lowest ramp limit under which a job on `gang` servers is sliced at all."""
+def with_room_for_gangs(scenario: Scenario, gang: int) -> Scenario:
+    """At least the lowest ramp limit that bears a pulsing throttle on `gang` servers."""
     pulse_w = gang * max(kind.min_cap_w - kind.idle_w for kind in scenario.server_types)
     ramp = max(scenario.site.ramp_mw_per_s, ceil(pulse_w / LARGEST_PULSE + 1) / 1e6)
     return replace(scenario, site=replace(scenario.site, ramp_mw_per_s=ramp))
 
 
 def with_queues(rng: Random, scenario: Scenario) -> Scenario:
-    """Some programs go on working after a stop, a few for longer than the gap between slices."""
+    """Some programs go on working after a stop, a few for seconds."""
     queues_s = (0.0, 0.0, round(rng.uniform(0.05, 1.6), 2), 0.4, 3.0)
     workloads = (replace(each, true_queue_s=rng.choice(queues_s)) for each in scenario.workloads)
     return replace(scenario, workloads=tuple(workloads))

@@ -27,7 +27,7 @@ from wattlease_lab.plant.record import MeterSample
 from wattlease_lab.scenario.genesis import Genesis
 
 STEP_S = 0.024
-"""Half the record's spacing, so that a late step leaves no gap, and out of step with slices."""
+"""Half the record's spacing, so that a late step leaves no gap."""
 WATCH_S = 0.25
 _LONGEST_LEAD_S = 15
 

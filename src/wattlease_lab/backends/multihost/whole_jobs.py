@@ -81,8 +81,7 @@ class WholeJobs:
     ) -> None:
         """`start` is time 0, in seconds since 1970.
 
-        Slices go by each machine's own calendar, which is taken as true here. The error that the
-        scenario gives each server's calendar is already in the edges.
+        Pauses are dated by each machine's own calendar, which is taken as true here.
         """
         parts: defaultdict[str, list[list[PartialJob]]] = defaultdict(list)
         for steps in plants:

@@ -28,8 +28,8 @@ FEW_METERS_ERROR = 0.025
 """Over the root of their number. Two meters keep most of their bias, and some of their noise."""
 LAG_S = 1.0
 """The seconds that a baseline names end this long before its last reading came in."""
-SLICED_LOSS = 0.2
-"""A sliced job loses at least this share of its speed."""
+SLOWED_LOSS = 0.2
+"""A throttled job loses at least this share of its speed."""
 STEP_SHARE = 0.1
 """Of the load's swings, which one reading a second follows only roughly."""
 UNSEEN_S = 3.0
@@ -200,6 +200,6 @@ def _too_wide(
         / max(sum(map(len, named)), 1)
     )
     peak_w = max(kind.peak_w for kind in plan.scenario.server_types)
-    if most_w - least_w > moved_w + (unread + slowed / SLICED_LOSS) * peak_w:
+    if most_w - least_w > moved_w + (unread + slowed / SLOWED_LOSS) * peak_w:
         return f"has a range of {(most_w - least_w) / 1e6:.6g} MW, with {unread - 1} servers hit"
     return None

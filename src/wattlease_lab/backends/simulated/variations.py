@@ -121,10 +121,10 @@ def quick_meters(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
-    """Jobs on default settings, which time out if frozen. Some sites may slice their gangs."""
+    """Jobs on default settings, which time out if frozen. Some sites get a higher ramp limit."""
     scenario = troubles.with_default_jobs(rng, plan.scenario)
     gang = 0 if "tight_ramp" in plan.kinds else rng.choice((0, 1, 2, 4))
-    return replace(plan, scenario=troubles.with_sliced_gangs(scenario, gang))
+    return replace(plan, scenario=troubles.with_room_for_gangs(scenario, gang))
 
 
 def uniform(rng: Random, plan: SimPlan) -> SimPlan:
@@ -365,7 +365,7 @@ def told_programs(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def mass_cancel(rng: Random, plan: SimPlan) -> SimPlan:
-    """Many jobs are cancelled at once in a deep event, which leaves gaps in any slices."""
+    """Many jobs are cancelled at once in a deep event, while they are throttled."""
     event = plan.scenario.events[0]
     if "unmodified" not in plan.kinds or event.notice_s >= DAY_S:
         return plan
@@ -390,7 +390,7 @@ def spread_jobs(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
-    """Sliced jobs are another scheduler's, and share servers with tenants that come and go."""
+    """Default jobs are another scheduler's, and share servers with tenants that come and go."""
 
     def shared(job: JobGroup) -> JobGroup:
         lasts = job.arrive_s is None and job.work_s is None
