@@ -24,6 +24,8 @@ class Transfer:
 
 
 class Machine:
+    throttle = None
+
     def __init__(self, running=True, pausable=True):
         self.cap_w, self.ignoring, self.off, self.attended_until = 1000, 0, False, 0.0
         self.rank = Rank(7, 1, 0, pausable, False, False, 0, 0.0, None) if running else None
@@ -84,9 +86,6 @@ class Machine:
     def release(self):
         self.rank.held = 0
 
-    def shift(self, shift_s):
-        self.rank.shift_s = shift_s
-
     def catch_up(self, number):
         self.caught_up = number
 
@@ -109,7 +108,8 @@ class Machine:
         return self.attended_until
 
     def guard(self):
-        return Guard(KIND, Ratings(), Timing(), self, partial(tend_job, self), self)
+        tend = partial(tend_job, self, throttle=self.throttle)
+        return Guard(KIND, Ratings(), Timing(), self, tend, self)
 
 
 class Bench:
@@ -118,7 +118,7 @@ class Bench:
     def __init__(self, machine=None, seed=1, kind=KIND, boot=0, now=100.0, first_s=1, note=None):
         self.machine = machine = machine or Machine()
         self.now, self.reports, self.sequence = now, [], 0
-        ports = Ports(machine, machine, machine, machine, boot, cap_note=note)
+        ports = Ports(machine, machine, machine, machine, boot, cap_note=note, throttle=machine.throttle)
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now
         )

@@ -1,4 +1,4 @@
-"""Drawn changes to a scenario that the controller is not told of, and jobs that allow only a throttle."""
+"""Drawn changes to a scenario that the controller is not told of, and jobs that cannot be frozen."""
 
 from math import ceil
 from random import Random
