@@ -118,7 +118,9 @@ class Bench:
     def __init__(self, machine=None, seed=1, kind=KIND, boot=0, now=100.0, first_s=1, note=None):
         self.machine = machine = machine or Machine()
         self.now, self.reports, self.sequence = now, [], 0
-        ports = Ports(machine, machine, machine, machine, boot, cap_note=note, throttle=machine.throttle)
+        ports = Ports(
+            machine, machine, machine, machine, boot, cap_note=note, throttle=machine.throttle
+        )
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now
         )

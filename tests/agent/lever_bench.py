@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.agent.fakes import KIND, Bench, Machine
 from wattlease.model import lever
-from wattlease.model.ports import DeviceError
+from wattlease.model.ports import DeviceError, Rank
 from wattlease.model.roster import Assignment
 from wattlease.model.timing import Ratings
 
@@ -63,13 +63,14 @@ class FakeThrottle:
 
 
 class ThrottledMachine(Machine):
-    """`untouched` is the share of the job's draw on which the throttle has no effect."""
+    """`untouched` is the share of the job's uncapped draw on which the throttle has no effect."""
 
     def __init__(self, least_share=lever.LEAST_RUN, kind=KIND):
         super().__init__(pausable=least_share == lever.LEAST_SHARE)
         self.rank.least_share, self.kind, self.clock = least_share, kind, lambda: 0.0
         self.throttle, self.cap = FakeThrottle(self), Glide(1000, RATED.cap_settle_s)
         self.want = Glide(WANT_W, RATED.pause_settle_s)
+        self.frozen_w = 0.0
         self.lag_s, self.untouched, self.reads = RATED.meter_lag_s, 0.0, 0
 
     @property
@@ -97,18 +98,19 @@ class ThrottledMachine(Machine):
         self.want.move(self.kind.idle_w, self.now)
 
     def begin_job(self, least_share):
-        self.launch(type("Start", (), {"token": 8, "job": 2}))
-        self.rank.least_share, self.rank.pausable = least_share, False
+        self.rank = Rank(8, 2, 0, False, False, False, 0, 0.0, None, least_share=least_share)
         self.want.move(WANT_W, self.now)
 
     def draw_w(self, time):
         idle_w, share = self.kind.idle_w, self.throttle.true.at(time)
-        share += self.untouched * (1 - share)
-        return idle_w + share * (min(self.cap.at(time), self.want.at(time)) - idle_w)
+        want_w = self.want.at(time)
+        capped_w = min(self.cap.at(time), want_w)
+        left_w = (1 - share) * self.untouched * (want_w - idle_w)
+        return min(idle_w + share * (capped_w - idle_w) + left_w, capped_w)
 
     def read_w(self):
         self.reads += 1
-        return self.draw_w(self.now - self.lag_s)
+        return self.frozen_w or self.draw_w(self.now - self.lag_s)
 
 
 class LeverBench(Bench):

@@ -8,7 +8,7 @@ from pytest import approx
 
 from tests.agent.fakes import KIND
 from tests.agent.lever_bench import ALWAYS, LeverBench, ThrottledMachine
-from wattlease.agent.guard import RETURN_STEP, tend_job
+from wattlease.agent.guard import tend_job
 from wattlease.model import lever
 
 
@@ -30,7 +30,7 @@ def test_a_job_whose_cap_works_is_left_as_it_is(share):
 
 
 @pytest.mark.parametrize("stuck", [False, True])
-@pytest.mark.parametrize(("share", "then"), [(0.1, 0.1 + RETURN_STEP), (0.245, 0.25)])
+@pytest.mark.parametrize(("share", "then"), [(0.1, 0.13), (0.2, 0.2125), (0.245, 0.25)])
 def test_a_dip_is_ended_in_small_steps_and_never_past_the_floor(stuck, share, then):
     assert tended(lever.LEAST_RUN, stuck, share) == (approx(then), False)
 

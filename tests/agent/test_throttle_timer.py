@@ -43,14 +43,12 @@ def test_a_slow_throttle_is_timed_even_behind_a_meter_that_is_quicker_than_rated
     assert left < 0.03
 
 
-@pytest.mark.parametrize("prepare", [LeverBench, capped_first])
-@pytest.mark.parametrize("untouched", [0.1, 0.3])
-def test_a_weak_throttle_is_not_reported_as_stronger_than_it_is(prepare, untouched):
-    bench = prepare()
+@pytest.mark.parametrize("untouched", [0.05, 0.1, 0.3])
+@pytest.mark.parametrize("dip_factor", [1.0, 0.5])
+def test_a_weak_throttle_is_reported_with_the_share_that_it_left(untouched, dip_factor):
+    bench = LeverBench(dip_factor=dip_factor)
     bench.machine.untouched = untouched
-    took_s, left = timed(bench)
-    assert left <= untouched + 0.02
-    assert left >= untouched - 0.02 or took_s > 1, "only a fall that the cap finished may say less"
+    assert timed(bench)[1] == approx(untouched, abs=0.01)
 
 
 def test_a_throttle_that_does_nothing_leaves_everything():

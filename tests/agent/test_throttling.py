@@ -162,7 +162,7 @@ def test_a_throttle_that_does_nothing_is_given_up_and_later_offered_again():
     bench = LeverBench()
     bench.throttle.ignoring = ALWAYS
     bench.order(175)
-    bench.hold(5)
+    bench.hold(6)
     assert bench.report.flags & TROUBLE == NO_THROTTLE | OVER_THROTTLE
     bench.order(1000, rise=True)
     assert changes(bench.hold(GIVES_UP_FOR_S - 10), NO_THROTTLE) == [True]
@@ -180,15 +180,15 @@ def test_a_device_that_raises_is_reported_and_asked_again():
     assert (draw_w(bench), bench.report.flags & TROUBLE) == (approx(175), 0)
 
 
-@pytest.mark.parametrize(("level_w", "share"), [(310, 0.625), (190, 0.25)])
+@pytest.mark.parametrize(("level_w", "share"), [(280, 0.5), (190, 0.25)])
 def test_a_weak_throttle_is_tightened_to_meet_its_level_but_not_past_the_least(level_w, share):
     bench = LeverBench()
-    bench.machine.untouched = 0.2
+    bench.machine.untouched = 0.1
     began = bench.order(level_w)
     bench.hold(60)
     assert min(bench.shares(began)) == approx(share, abs=0.03)
     assert min(bench.shares(began)) >= 0.25
-    assert draw_w(bench) <= max(level_w * (1 + RATED.meter_tolerance), 220)
+    assert draw_w(bench) <= max(level_w * (1 + RATED.meter_tolerance), 235)
 
 
 def test_the_meter_of_a_shared_server_is_not_held_against_its_throttle():
@@ -198,6 +198,14 @@ def test_the_meter_of_a_shared_server_is_not_held_against_its_throttle():
     bench.order(250)
     assert changes(bench.hold(20), TROUBLE) == [False]
     assert bench.machine.share == approx(0.5)
+
+
+def test_a_meter_that_froze_under_a_throttle_is_found_by_the_raise():
+    bench = throttled()
+    bench.machine.frozen_w = draw_w(bench)
+    bench.order(400, rise=True)
+    bench.hold(10)
+    assert bench.report.flags & leases.BLIND
 
 
 # The dip.

@@ -117,6 +117,8 @@ class Throttler:
             level_w = lever.floor_w(self._kind, max(found, self._least))
             self._before_w, self._capped_at = self._kind.peak_w, now + self._ratings.cap_check_s
             self._head_for(level_w, found, now)
+        elif found > self._asked + 1e-3 and self._is_dipping:  # The guard has been ending it.
+            self._head_for(self.level_w, min(found, self._goal), now)
         return self.level_w != was_w
 
     def lower(self, level_w: float, loosest_cap_w: float, now: LeaseTime) -> None:
@@ -195,7 +197,7 @@ class Throttler:
     def _head_for(self, level_w: float, share: float, now: LeaseTime) -> None:
         """Set this share now, and return to the level's own if that is higher."""
         self.level_w, self._goal = level_w, self._share_of(level_w)
-        if share < self._least <= self._goal:
+        if share < min(self._least, self._goal):
             self._pace = (self._goal - share) / lever.DIP_RETURN_S
         elif share < self._goal - 1e-3:  # It was on a slope, which ends here.
             self.level_w = lever.floor_w(self._kind, share)
@@ -205,6 +207,8 @@ class Throttler:
         self._stepped_at, self._slope_ends_at = now + lever.DIP_HOLD_S, -inf
         self._failures, self._over_level, self._lifts_at = 0, False, inf
         self._command(share)
+        if share >= 1:  # Nothing checks a lift, and the next job may allow no throttle.
+            self._command(share)
         self._await_check(now)
 
     def _step(self, now: LeaseTime) -> None:
@@ -241,7 +245,9 @@ class Throttler:
             return
         span_w = (kind.min_cap_w if capped else self._before_w) - kind.idle_w
         if draw_w > (kind.idle_w + (1 - TAKEN * (1 - self._goal)) * span_w) * tolerance:
-            self._failures += 1
+            # A reading over the cap is the cap's failure, and then the throttle is all there is.
+            over_cap = capped and draw_w > kind.min_cap_w * tolerance
+            self._failures = 1 if over_cap else self._failures + 1
             if self._failures >= GIVES_UP_AFTER:
                 self._given_up_until = now + GIVES_UP_FOR_S
             else:
@@ -251,7 +257,7 @@ class Throttler:
         self._failures = 0
         was_over = self._over_level
         self._over_level = capped and not self._is_dipping and draw_w > self.level_w * tolerance
-        if was_over and self._over_level and self._goal > self._least:
+        if was_over and self._over_level:
             wanted = (self.level_w - kind.idle_w) / (draw_w - kind.idle_w)
             self._goal, self._over_level = max(self._goal * wanted, self._least), False
             self._command(self._goal)
