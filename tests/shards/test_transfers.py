@@ -18,11 +18,11 @@ from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Relay, Server, Site, Store
 from wattlease.security.keys import ClusterKey
 from wattlease.shards import layout, pack, wire
+from wattlease.shards.bandwidth import Bandwidth
 from wattlease.shards.disk import ShardDisk, StoreFolderError
 from wattlease.shards.scrub import StoreSettings, scrub
 from wattlease.shards.server import RETRIES, ShardServer
 from wattlease.shards.shipper import StoreShipper
-from wattlease.shards.throttle import Throttle
 from wattlease.system.logs import Log
 from wattlease.transport.frames import MAGIC
 from wattlease_lab.driver import shard_survey
@@ -422,7 +422,7 @@ def test_the_throttle_is_charged_half_a_copy_a_whole_restore_and_half_a_repair(u
 
 def test_the_throttle_serves_one_transfer_at_a_time(tmp_path):
     (tmp_path / "shard").write_bytes(pack.pack_files({"state": bytes(40_000)}))
-    throttle = Throttle(gb_per_s=200, byte_scale=1e-6)
+    throttle = Bandwidth(gb_per_s=200, byte_scale=1e-6)
     with open(tmp_path / "shard", "rb") as file:
         arguments = file.fileno(), 0.5, lambda: True
         threads = [threading.Thread(target=throttle.charge, args=arguments) for _ in range(4)]

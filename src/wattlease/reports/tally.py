@@ -9,15 +9,15 @@ TONES = {"missed": "bad", "short": "bad", "unknown": "warn", "pending": "busy"}
 ALWAYS_COUNTED = "kept", "missed", "short", "unknown"
 
 
-class Tally(NamedTuple):
+class Headline(NamedTuple):
     headline: str
     tone: str | None
     """That of the worst verdict. None if every window that opened was kept."""
 
 
-def tally(verdicts: Iterable[str]) -> Tally:
+def tally(verdicts: Iterable[str]) -> Headline:
     counts = Counter(verdicts)
     parts = [f"{counts[verdict]} {verdict}" for verdict in ALWAYS_COUNTED]
     if counts["pending"]:
         parts.append(f"{counts['pending']} to come")
-    return Tally(", ".join(parts), next((TONES[x] for x in TONES if counts[x]), None))
+    return Headline(", ".join(parts), next((TONES[x] for x in TONES if counts[x]), None))

@@ -12,9 +12,9 @@ from wattlease.model.jobs import ShardKey
 from wattlease.model.site import Site
 from wattlease.security.keys import Keyring
 from wattlease.shards import layout
+from wattlease.shards.bandwidth import READ_SHARE, WRITE_SHARE, Bandwidth
 from wattlease.shards.disk import DiskFullError, Draft, ShardDisk
 from wattlease.shards.health import SHORTAGES
-from wattlease.shards.throttle import READ_SHARE, WRITE_SHARE, Throttle
 from wattlease.shards.wire import (
     Channel,
     Get,
@@ -53,7 +53,7 @@ class ShardServer:
         disk: ShardDisk,
         send: Callable[[str, FromStore], None],
         open_channel: OpenChannel = Channel,
-        throttle: Throttle | None = None,
+        throttle: Bandwidth | None = None,
     ) -> None:
         self._addresses = {store.name: store.address for store in site.stores}
         self._keys = keys

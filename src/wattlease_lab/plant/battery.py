@@ -18,7 +18,7 @@ class BlockRating(Struct, frozen=True):
     """The share of its capacity that it holds at the beginning."""
 
 
-class Block:
+class BatteryBlock:
     def __init__(self, rating: BlockRating, now: float) -> None:
         self.rating, self.now = rating, now
         self.stored_wh = rating.capacity_wh * rating.charge

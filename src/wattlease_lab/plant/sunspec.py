@@ -8,7 +8,7 @@ from collections import Counter
 from math import ceil, inf, log10
 from typing import NamedTuple
 
-from wattlease_lab.plant.battery import Block, BlockRating
+from wattlease_lab.plant.battery import BatteryBlock, BlockRating
 from wattlease_lab.plant.registers import REGISTER_BYTES, ModbusError, Refusal, part_of
 
 BASE = 40_000
@@ -64,23 +64,25 @@ _SETPOINT = {
 _WRITABLE = _SETPOINT | {"ControllerHb": _ANY_COUNT, "AlarmReset": range(2), "OpCtl": range(4)}
 
 
-class Point(NamedTuple):
+class SunSpecPoint(NamedTuple):
     name: str
     format: str
     fixed: int | bytes
     """What it shows if the block gives it no value."""
 
 
-def _points() -> dict[int, Point]:
+def _points() -> dict[int, SunSpecPoint]:
     """By register."""
     points, register = {}, BASE
-    every = [Point("SunS", "4s", b"SunS")]
+    every = [SunSpecPoint("SunS", "4s", b"SunS")]
     for number, runs in _MODELS.items():
         own = [
-            Point(x, kind, _UNIMPLEMENTED.get(kind, b"")) for xs, kind in runs for x in xs.split()
+            SunSpecPoint(x, kind, _UNIMPLEMENTED.get(kind, b""))
+            for xs, kind in runs
+            for x in xs.split()
         ]
         length = sum(struct.calcsize(point.format) for point in own) // REGISTER_BYTES
-        every += [Point("ID", _U16, number), Point("L", _U16, length), *own]
+        every += [SunSpecPoint("ID", _U16, number), SunSpecPoint("L", _U16, length), *own]
     for point in every:
         points[register] = point
         register += struct.calcsize(point.format) // REGISTER_BYTES
@@ -99,7 +101,7 @@ class SunSpecBlock:
     """Its `Registers`. A `crash` trips it, and any other fault only keeps it from answering."""
 
     def __init__(self, name: str, rating: BlockRating, now: float) -> None:
-        self.block, self._born_at = Block(rating, now), now
+        self.block, self._born_at = BatteryBlock(rating, now), now
         self._name = name
         self._set = dict.fromkeys(_WRITABLE, 0) | {"WSetMod": _WATTS, "OpCtl": _START}
         self._watt_scale = _scale(rating.most_w, _ANY_WATTS[-1])

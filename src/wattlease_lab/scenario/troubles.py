@@ -1,4 +1,4 @@
-"""Drawn changes to a scenario that the controller is not told of, and jobs that cannot be frozen."""
+"""Drawn changes to a scenario that the controller is not told of, and unmodified jobs."""
 
 from math import ceil
 from random import Random

@@ -28,7 +28,7 @@ HALLS = "halls"
 """Among its addresses, the one to which the plants report."""
 
 
-class Serve(Struct):
+class ServeCampus(Struct):
     plan: CampusPlan
     addresses: dict[str, str]
 
@@ -37,7 +37,7 @@ class ReadBlocks(Struct, tag=True):
     """Answered by each block's true watts, by its name."""
 
 
-class ReadLog(Struct, tag=True):
+class ReadBatteryLog(Struct, tag=True):
     """Answered by the `BatteryLog` so far."""
 
 
@@ -46,7 +46,7 @@ def campus_addresses(plan: CampusPlan, free: Iterator[str]) -> dict[str, str]:
 
 
 class CampusDevices(Devices):
-    def __init__(self, helper: Helper, serve: Serve) -> None:
+    def __init__(self, helper: Helper, serve: ServeCampus) -> None:
         super().__init__(helper, serve.plan.block_names)
         self.plan, self.addresses = serve.plan, serve.addresses
 
@@ -54,7 +54,7 @@ class CampusDevices(Devices):
         return await self.helper.ask(ReadBlocks(), dict[str, float])
 
     async def log(self) -> BatteryLog:
-        return await self.helper.ask(ReadLog(), BatteryLog)
+        return await self.helper.ask(ReadBatteryLog(), BatteryLog)
 
 
 async def start_campus(
@@ -62,7 +62,7 @@ async def start_campus(
 ) -> CampusDevices:
     helper = await Helper.start(__name__, log, lambda _: None)
     stack.push_async_callback(helper.close)
-    await helper.ask(serve := Serve(plan, addresses), bool)
+    await helper.ask(serve := ServeCampus(plan, addresses), bool)
     return CampusDevices(helper, serve)
 
 
@@ -84,7 +84,7 @@ class _Host(asyncio.DatagramProtocol):
     def _note(self, now: float) -> None:
         self._log.add(now, self.campus.blocks_w(now).tolist())
 
-    def obey(self, order: Zero | DeviceFault | ReadBlocks | ReadLog) -> object:
+    def obey(self, order: Zero | DeviceFault | ReadBlocks | ReadBatteryLog) -> object:
         campus, now = self.campus, clock.now()
         self._note(now)
         match order:
@@ -96,7 +96,7 @@ class _Host(asyncio.DatagramProtocol):
                 self._note(now)
             case ReadBlocks():
                 return {name: each.block.output_w for name, each in campus.blocks.items()}
-            case ReadLog():
+            case ReadBatteryLog():
                 return self._log_from(campus.zero)
         return True
 
@@ -109,7 +109,7 @@ class _Host(asyncio.DatagramProtocol):
 
 
 async def _serve(parent: Parent) -> None:
-    loop, serve = asyncio.get_running_loop(), parent.receive(Serve)
+    loop, serve = asyncio.get_running_loop(), parent.receive(ServeCampus)
     host = _Host(serve.plan)
     reports = split(serve.addresses[HALLS])
     await loop.create_datagram_endpoint(lambda: host, reports, family=socket.AF_INET)
@@ -120,7 +120,7 @@ async def _serve(parent: Parent) -> None:
     async def keep_obeying() -> None:
         while True:
             order = await asyncio.to_thread(
-                parent.receive, Zero | DeviceFault | ReadBlocks | ReadLog
+                parent.receive, Zero | DeviceFault | ReadBlocks | ReadBatteryLog
             )
             parent.reply(host.obey(order))
 

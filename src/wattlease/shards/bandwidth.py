@@ -1,4 +1,4 @@
-"""One store's share of a drill's storage bandwidth. Production has no throttle."""
+"""One store's share of a drill's storage bandwidth. Production has no such limit."""
 
 import os
 import threading
@@ -13,7 +13,7 @@ WRITE_SHARE = 0.5
 READ_SHARE = 1.0
 
 
-class Throttle:
+class Bandwidth:
     """Serves transfers one at a time. Only the files' content counts, not the packing."""
 
     def __init__(self, gb_per_s: float, byte_scale: float) -> None:
