@@ -1,4 +1,4 @@
-"""A job is paused and resumed though its state disk takes no change, or is gone."""
+"""A job is paused or throttled, and let go, though its state disk takes no change, or is gone."""
 
 import errno
 import os
@@ -21,16 +21,18 @@ from tests.runner.harness import (
     snapshot,
     stands_still,
     steps,
+    throttle,
+    throttle_of,
 )
 from tests.runner.slices import slicers
-from wattlease.model.slices import Pattern
 from wattlease.runner import procfs
 from wattlease.runner.calendar import TrustedCalendar
-from wattlease.runner.instance import DisklessPauser
+from wattlease.runner.instance import RankInMemory
 from wattlease.runner.rank_memory import RankMemory
 from wattlease.runner.runner import ProcessRunner
 from wattlease.runner.settings import JobSettings
-from wattlease.runner.slicing import SLICING, WAITING
+from wattlease.runner.slicing import WAITING, slicer_name
+from wattlease.runner.throttle import ServerThrottle
 
 either_pause = pytest.mark.parametrize("how", ["freeze", "slice"])
 
@@ -40,9 +42,8 @@ class Server:
         self.yard, self.how = yard, how
         self.disk, self.launched = yard.folder / "a", yard.folder / "launched"
         self.restart()
-        pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
         start = yard.start(shell("exec sleep 900", pause=how))
-        self.runner.launch(replace(start, pattern=pattern))
+        self.runner.launch(start)
         scan(self.runner)
         eventually(self.sleepers)
         eventually(self.is_free)
@@ -53,7 +54,18 @@ class Server:
 
     def pause_as_guard(self):
         memory = RankMemory(self.launched)
-        return DisklessPauser(memory, "a", TrustedCalendar(memory.calendar)).pause()
+        rank = RankInMemory(memory, "a", TrustedCalendar(memory.calendar))
+        return rank.pause() if self.how == "freeze" else ServerThrottle(rank).slow_to_least()
+
+    def hold(self, held=True):
+        if self.how == "slice":
+            throttle(self.runner, 0.25 if held else 1)
+        else:
+            (pause if held else ProcessRunner.resume)(self.runner)
+
+    def is_told_to_hold(self):
+        rank = scan(self.runner)
+        return rank.paused if self.how == "freeze" else throttle_of(self.runner).share() == 0.25
 
     def sleepers(self):
         folder = str(self.disk / "ranks/1-1")
@@ -69,7 +81,7 @@ class Server:
         return self._is("S", WAITING)
 
     def is_held(self):
-        return self._is("T", SLICING)
+        return self._is("T", slicer_name(0.25))
 
 
 @contextmanager
@@ -94,10 +106,10 @@ def test_on_a_read_only_disk_and_when_it_is_back(yard, monkeypatch, how, paused_
     server = Server(yard, how)
 
     def turn(paused):
-        (pause if paused else ProcessRunner.resume)(server.runner)
+        server.hold(paused)
         eventually(server.is_held if paused else server.is_free)
         server.restart()
-        assert scan(server.runner).paused == paused
+        assert server.is_told_to_hold() == paused
 
     turn(paused_before)
     with failing(monkeypatch, errno.EROFS, server.disk):
@@ -142,8 +154,8 @@ def test_a_guard_pauses_with_no_disk_and_the_next_agent_resumes(yard, how, reque
     server.pause_as_guard()
     eventually(server.is_held)
     server.restart()
-    assert scan(server.runner).paused
-    server.runner.resume()
+    assert server.is_told_to_hold()
+    server.hold(False)
     eventually(lambda: scan(server.runner) and server.is_free())
 
 
@@ -171,12 +183,12 @@ def test_a_job_between_steps_is_paused_resumed_and_let_go_on_a_read_only_disk(
 @either_pause
 def test_a_pause_outlives_the_loss_of_the_folder_in_memory(yard, how):
     server = Server(yard, how)
-    pause(server.runner)
+    server.hold()
     eventually(server.is_held)
     shutil.rmtree(RankMemory(server.launched).path)
-    assert scan(server.runner).paused
+    assert server.is_told_to_hold()
     eventually(lambda: scan(server.runner) and server.is_held())
-    server.runner.resume()
+    server.hold(False)
     eventually(lambda: scan(server.runner) and server.is_free())
 
 

@@ -1,7 +1,6 @@
 """One event on two real nodes, with a pod for each way in which slices could kill one.
 
-The watts are simulated. The site's other servers run jobs of its own, whose slices fill the gaps
-between those of the nodes.
+The watts are simulated. The site's other servers run jobs of its own.
 """
 
 import os
@@ -43,8 +42,8 @@ HTTP = {"httpGet": {"port": 80}, "periodSeconds": 2}
 
 
 def work(seconds: float) -> str:
-    """It takes four times as long under slices."""
-    return f"for i in $(seq {round(5 * seconds)}); do sleep 0.2; done"
+    """It takes about four times as long in slices, which are much longer than its sleeps."""
+    return f"for i in $(seq {round(90 * seconds)}); do sleep 0.01; done"
 
 
 def sections(folder: Path) -> dict:
@@ -53,7 +52,7 @@ def sections(folder: Path) -> dict:
         (folder / f"{name}.conf").symlink_to(Path(os.environ["D"], f"n{number}.conf"))
     paths = {"kubeconfig": f"{folder}/{{server}}.conf", "pod_cgroup_root": "/{server}"}
     kubernetes = {"namespaces": {"batch": {}}, "kubelet_grace_s": KUBELET_GRACE_S}
-    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False}}
+    return {"kubernetes": kubernetes, "jobs": paths | {"cgroups": False, "probe_by_slices": True}}
 
 
 def mounting(*folders: str | Path) -> tuple[dict, dict]:
@@ -187,7 +186,7 @@ class EventStory:
 
         def is_measured() -> bool:
             status = client.status()
-            return status.steady and all(each.jobs_measured == each.jobs for each in status.stops)
+            return status.steady and all(each.lag_s is not None for each in status.throttles)
 
         eventually(lambda: time.sleep(0.5) or is_measured(), 180)
         time.sleep(BASELINE_S)

@@ -77,6 +77,7 @@ class ThrottleProber:
         soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
         # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
         soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
+        soon &= units.tally(view.flags & leases.STOPS != 0) == 0
         # Tenants that are left alone make a throttle look weak, so their servers are a last resort.
         unslowed = view.allocations.unsliced_share[units.heads]
         np.minimum.at(least := np.ones(len(wanted)), types[soon], unslowed[soon])
