@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from wattlease.cli.setup import SiteArgument, explaining_errors, load_site
+from wattlease.cli.setup import SiteArgument, explaining_errors, load_site, review_site
 from wattlease.cli.swing_text import fall
 from wattlease.cli.terminal import Exit, Format, console, facts, print_json, show, table, warn
 
@@ -29,6 +29,7 @@ def command(
     from wattlease.model.site_rules import warnings
 
     site = load_site(site_file)
+    review_site(site_file, site)
     for warning in warnings(site):
         warn(f"warning: {warning}")
     if backup is not None:
