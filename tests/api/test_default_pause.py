@@ -1,4 +1,4 @@
-"""A job that says nothing is sliced, and what an earlier release wrote keeps its meaning."""
+"""A job that says nothing is only throttled, and what an earlier release wrote keeps its meaning."""
 
 import json
 
@@ -50,6 +50,6 @@ def test_an_answer_spells_never_out_so_that_it_can_be_submitted_again():
 
 
 @pytest.mark.parametrize("pause", ["never", "freeze"])
-def test_limits_on_slices_are_refused_for_a_job_that_has_none(pause):
+def test_limits_on_a_throttle_are_refused_for_a_job_that_has_none(pause):
     problem = Simulated().ask(api.SubmitJob("j", JobSpec("work", pause=pause, least_run=0.5)))
     assert (problem.code, "least_run" in problem.message) == ("invalid", True)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import pairwise
 
-from tests.audit import plant, promises, slice_promises
+from tests.audit import plant, promises, throttle_promises
 from tests.audit.witness import STEP_S
 
 LONGEST_STALL_S = 2.0
@@ -77,7 +77,7 @@ def progress(record, diaries):
         for diary in diaries
         for t_s, _, step in diary.of("start")
     ]
-    yield from slice_promises.behind_what_was_shown(record, starts)
+    yield from throttle_promises.behind_what_was_shown(record, starts)
 
 
 def running_at_the_end(record, diaries):
@@ -89,7 +89,7 @@ def running_at_the_end(record, diaries):
 
 
 def check(record, diaries):
-    rules = promises.linearizable, promises.quorum, promises.targets, slice_promises.verdicts
+    rules = promises.linearizable, promises.quorum, promises.targets, throttle_promises.verdicts
     return [
         *(finding for rule in rules for finding in rule(record)),
         *(finding for diary in diaries for rule in (slices, steps) for finding in rule(diary)),
@@ -98,7 +98,7 @@ def check(record, diaries):
         *running_at_the_end(record, diaries),
         *(
             ("failed", f"{key}: {job['why']}")
-            for key, job in slice_promises.failures(record).items()
+            for key, job in throttle_promises.failures(record).items()
         ),
         *(("process", problem) for problem in record.site["problems"]),
     ]

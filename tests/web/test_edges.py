@@ -81,15 +81,15 @@ def test_signing_in_goes_on_by_itself_once_there_is_a_quorum(page, cluster):
     assert not page.is_visible("#sign-in")
 
 
-def test_slices_and_their_cost_are_called_by_their_names(page, cluster):
+def test_throttles_and_their_cost_are_called_by_their_names(page, cluster):
     job = replace(JOB, action="paused", sliced=True, speed=0.24)
     preview = views.Preview(True, 38.0, 32.0, 9.0, "", 1, 0, 0, 0, 0.04, jobs_sliced=7)
     script(cluster, ListJobs=views.Page([job], 1), PreviewEvent=preview)
     visit(page, cluster)
-    assert "24%" in wait_for(page, "#jobs", "sliced")
+    assert "24%" in wait_for(page, "#jobs", "throttled")
     page.fill("[name=mw]", "6 MW")
     page.click("#preview")
-    wait_for(page, "#submit-outcome", "1 capped, 7 sliced. Throughput lost: 4.0%")
+    wait_for(page, "#submit-outcome", "1 capped, 7 throttled. Throughput lost: 4.0%")
 
 
 def serve(cluster, live, *kinds):

@@ -5,13 +5,13 @@ import copy
 
 import pytest
 
-from tests.audit import change_promises, plant, real_promises, real_run, slice_promises, slice_run
+from tests.audit import change_promises, plant, real_promises, real_run, throttle_promises, throttle_run
 
 pytestmark = pytest.mark.full
 
 
 def _an_event(record):
-    return next(iter(slice_promises.last_views(record).values()))
+    return next(iter(throttle_promises.last_views(record).values()))
 
 
 def _a_job(record):
@@ -73,14 +73,14 @@ BREAKS = (
 def uncaught(folder):
     def found_after(spoil):
         spoil(record := change_promises.Record.read(folder))
-        return {rule for check in slice_promises.RULES for rule, _ in check(record)}
+        return {rule for check in throttle_promises.RULES for rule, _ in check(record)}
 
     return [spoil.__name__ for rule, spoil in BREAKS if rule not in found_after(spoil)]
 
 
 def test_sliced_jobs_under_aimed_faults_break_no_promise(tmp_path):
-    asyncio.run(slice_run.record_run(1, 0.5, tmp_path, scale=4))
-    assert slice_promises.check(change_promises.Record.read(tmp_path)) == []
+    asyncio.run(throttle_run.record_run(1, 0.5, tmp_path, scale=4))
+    assert throttle_promises.check(change_promises.Record.read(tmp_path)) == []
     assert uncaught(tmp_path) == []
 
 

@@ -1,6 +1,6 @@
 """The audit with unmodified jobs that have true timeouts, and with faults aimed at their slices.
 
-    python -m tests.audit.slice_run --seed N --minutes M --out DIR [--scale 8]
+    python -m tests.audit.throttle_run --seed N --minutes M --out DIR [--scale 8]
 
 The seed also picks the hardware: as rated, worse, or with work queued on its GPUs.
 """
@@ -13,7 +13,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from tests.audit import change_run, clients, run, slice_promises
+from tests.audit import change_run, clients, run, throttle_promises
 from tests.audit.episodes import LATE_WORKLOADS, Episodes
 
 TIMEOUTS_S = {"training": 15, "finetune": 5, "dense-solver": 10, "fluid": 5, "analytics": 3}
@@ -80,17 +80,17 @@ async def record_run(seed, minutes, out, scale):
 
 
 def summary(record):
-    events = slice_promises.last_views(record).values()
+    events = throttle_promises.last_views(record).values()
     return run.summary(record) | {
         "verdicts, and if truly missed": dict(
-            Counter((it["verdict"], any(slice_promises.truth(record, it))) for it in events)
+            Counter((it["verdict"], any(throttle_promises.truth(record, it))) for it in events)
         ),
         "drops": [round(1 - it["target_mw"] / it["baseline_mw"], 2) for it in events],
         "amendments": dict(
             Counter(it["reply"]["accepted"] for it in record.of("amend", status=200))
         ),
         "probes caught": len(record.of("probe")),
-        "jobs at their time limits": len(slice_promises.failures(record)),
+        "jobs at their time limits": len(throttle_promises.failures(record)),
         "restarts": len(record.answered("job restart")),
         "most servers stopped": int(record.meter.columns["paused_servers"].max()),
     }
@@ -98,7 +98,7 @@ def summary(record):
 
 def main():
     record, out = change_run.from_command_line(__doc__, record_run, scale=8)
-    return run.report(summary(record), slice_promises.check(record), out)
+    return run.report(summary(record), throttle_promises.check(record), out)
 
 
 if __name__ == "__main__":
