@@ -1,4 +1,4 @@
-"""One deep event after another, each with faults aimed at a probe, its start or its end."""
+"""One deep event after another, each with faults aimed at its start, its end or new jobs."""
 
 import asyncio
 from datetime import UTC, datetime, timedelta
@@ -9,8 +9,8 @@ from tests.audit import changers, clients
 from tests.audit.faults import AILMENTS, DAEMON_FAULTS
 
 LATE_WORKLOADS = tuple(f"late-{number}" for number in range(20))
-"""None has a job at first, so the first jobs of each are probed."""
-PROBE_WAIT_S = 14
+"""None has a job at first, so the leader has seen nothing of what their first jobs draw."""
+START_WAIT_S = 14
 TOO_MUCH_MW = 100
 VERDICT_S = 8
 SPOILED_NOTICE_S = 16
@@ -38,7 +38,7 @@ class Episodes:
         for number in count():
             if self._wire.now_s() > end_s and self._events:  # Else nothing was checked.
                 return
-            fresh = await self._provoke_probe(number) if number % 2 == 0 else []
+            fresh = await self._start_late_jobs(number) if number % 2 == 0 else []
             await self._episode(number, fresh)
             await self._faults.repaired()
             if number % self.SPOILED_EVERY == 1:
@@ -56,8 +56,8 @@ class Episodes:
     async def _job(self, verb, name):
         await self._wire.call(f"job {verb}", "operator", "/v1/jobs/{}/" + verb, {}, name)
 
-    async def _provoke_probe(self, number):
-        """Starts jobs of a new workload, and returns as soon as one is stopped to be measured."""
+    async def _start_late_jobs(self, number):
+        """Starts jobs of a new workload, and returns as soon as one runs."""
         wire, workload = self._wire, LATE_WORKLOADS[number // 2 % len(LATE_WORKLOADS)]
         names = [f"late-{number}-{n}" for n in range(4)]
         for name in names:
@@ -65,18 +65,17 @@ class Episodes:
             await wire.insist(
                 "job submit", "operator", "/v1/jobs", {"id": name, "spec": spec}, name
             )
-        until_s = wire.now_s() + PROBE_WAIT_S
+        until_s = wire.now_s() + START_WAIT_S
         while wire.now_s() < until_s:
             name = self._rng.choice(names)
             call = await wire.insist("job show", "read", "/v1/jobs/{}", None, name)
-            if call["reply"]["action"] in ("pausing", "paused"):
-                await wire.decide("probe", name, f"GET /v1/jobs/{name}")
+            if call["reply"]["state"] == "running":
                 break
             await asyncio.sleep(0.1)
         return names
 
     async def _victims(self, fresh):
-        """The budget's 5%: one member of each gang, the hottest, or any. Probed jobs come first."""
+        """The budget's 5%: one member of each gang, the hottest, or any. New jobs come first."""
         rng, servers = self._rng, self._faults.servers
         jobs = (await self._wire.decide("jobs", None, "GET /v1/jobs?limit=1000"))["reply"]["items"]
         placed = [job for job in jobs if job["state"] == "running"]
@@ -84,8 +83,8 @@ class Episodes:
         draws_w = dict(zip(servers, await self._cluster.draws_w(), strict=True))
         anyone = rng.sample(servers, len(servers))
         order = rng.choice((members + anyone, sorted(anyone, key=draws_w.get)[::-1], anyone))
-        probed = [job["servers"][0] for job in placed if job["id"] in fresh[:2]]
-        return list(dict.fromkeys(probed + order))[: len(servers) // 20]
+        newest = [job["servers"][0] for job in placed if job["id"] in fresh[:2]]
+        return list(dict.fromkeys(newest + order))[: len(servers) // 20]
 
     async def _episode(self, number, fresh):
         rng, faults = self._rng, self._faults

@@ -1,4 +1,4 @@
-"""What real programs' own diaries show of the promises about slices, instances and progress."""
+"""What real programs' own diaries show of the promises about throttles, instances and progress."""
 
 from dataclasses import dataclass
 from itertools import pairwise
@@ -44,13 +44,13 @@ def read_diaries(folder, zero):
     return diaries
 
 
-def slices(diary):
-    stalls = diary.stalls
-    for begin_s, end_s in stalls:
+def stalls(diary):
+    spans = diary.stalls
+    for begin_s, end_s in spans:
         if end_s - begin_s > LONGEST_STALL_S:
             yield "stall", f"{diary} stood still from {begin_s:.2f} to {end_s:.2f} s"
         until_s = begin_s + SHARE_WINDOW_S
-        still_s = sum(max(0, min(end, until_s) - max(begin, begin_s)) for begin, end in stalls)
+        still_s = sum(max(0, min(end, until_s) - max(begin, begin_s)) for begin, end in spans)
         if still_s > (1 - LEAST_RUN) * SHARE_WINDOW_S:
             yield "share", f"{diary} stood still for {still_s:.1f} s of 20 from {begin_s:.2f} s"
 
@@ -92,7 +92,7 @@ def check(record, diaries):
     rules = promises.linearizable, promises.quorum, promises.targets, throttle_promises.verdicts
     return [
         *(finding for rule in rules for finding in rule(record)),
-        *(finding for diary in diaries for rule in (slices, steps) for finding in rule(diary)),
+        *(finding for diary in diaries for rule in (stalls, steps) for finding in rule(diary)),
         *instances(diaries),
         *progress(record, diaries),
         *running_at_the_end(record, diaries),

@@ -1,4 +1,4 @@
-"""The audit of slices on real programs, with the real keeper and slicers under each agent.
+"""The audit of throttles on real programs, with the real keeper and throttle under each agent.
 
     python -m tests.audit.real_run --seed N --minutes M --out DIR
 
@@ -13,6 +13,7 @@ import sys
 import tempfile
 from collections import Counter
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 from random import Random
 
@@ -43,12 +44,12 @@ def scenario_of(seed):
 
 
 class RealEpisodes(Episodes):
-    """In each, a third of the agents are hit too, while their jobs are sliced."""
+    """In each, a third of the agents are hit too, while their jobs are throttled."""
 
     PAST_BUDGET_SHARE = 1
     AILING = 0
 
-    async def _provoke_probe(self, number):
+    async def _start_late_jobs(self, number):
         return []
 
     async def _past_budget(self, end_s):
@@ -73,6 +74,13 @@ class RealEpisodes(Episodes):
         shutil.rmtree(old)
 
 
+async def _watcher(wire, names):
+    """Its reads show that the jobs were throttled, which a program that mostly sleeps cannot."""
+    for name in cycle(names):
+        await wire.call("job show", "read", "/v1/jobs/{}", None, name)
+        await asyncio.sleep(0.3)
+
+
 async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
     command = [job_python(), shutil.copy(witness.__file__, shared), str(shared / "diaries")]
     # A gang's port comes from its id, and other audits may be running on this machine.
@@ -81,11 +89,12 @@ async def exercise(shared, cluster, wire, faults, draws, seed, end_s):
         spec = {"workload": "dense-solver", "servers": servers, "command": command}
         spec |= {"checkpoint": "api", "checkpoint_every_s": 10}
         await wire.insist("job submit", "operator", "/v1/jobs", {"id": name, "spec": spec}, name)
-    while not any(each["samples"] for each in (await faults.status())["stops"]):
+    while all(each["lag_s"] is None for each in (await faults.status())["throttles"]):
         await asyncio.sleep(0.5)
     await asyncio.sleep(BASELINE_S)
     episodes = RealEpisodes(cluster, wire, faults, Random(f"{seed} episodes"))
     users = [clients.mover(wire, Random(f"{seed} mover"), names)]
+    users += [_watcher(wire, names)]
     users += [clients.reader(wire, name) for name in faults.controllers]
     await episodes.beside(users, end_s)
 

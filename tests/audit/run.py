@@ -74,7 +74,7 @@ async def exercise(cluster, wire, faults, draws, seed, end_s):
 
 
 async def settle(wire):
-    """With the faults over and the events cancelled, every move must end and every server run."""
+    """With the faults over and the events cancelled, every move must end and no job be throttled."""
     for name in {call["id"] for call in wire.calls if call["what"] == "submit"}:
         await wire.insist("cancel", "grid", "/v1/events/{}/cancel", {}, name)
     while True:
@@ -82,7 +82,9 @@ async def settle(wire):
         unsettled = [status["jobs"].get(state) for state in ("leaving", "stopping", "parked")]
         unsettled += [status["servers"][state] for state in ("paused", "off", "silent")]
         if status["steady"] and not any(unsettled) and not status["single_copies"]:
-            return
+            jobs = (await wire.insist("throttled", "read", "/v1/jobs?limit=1000"))["reply"]["items"]
+            if not any(job["sliced"] for job in jobs):
+                return
         await asyncio.sleep(0.5)
 
 

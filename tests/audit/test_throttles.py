@@ -1,4 +1,4 @@
-"""Short audits of sliced jobs find nothing, and find each break planted in their records."""
+"""Short audits of throttled jobs find nothing, and find each break planted in their records."""
 
 import asyncio
 import copy
@@ -50,7 +50,7 @@ def shown_then_lost(record):
     record.lines.append(start | {"job": call["id"], "t_s": call["t_s"] + 1})
 
 
-def left_sliced(record):
+def left_frozen(record):
     record.meter.columns["paused_servers"][:] = 1
 
 
@@ -65,7 +65,7 @@ BREAKS = (
     ("verdict", never_judged),
     ("failed", failed_early),
     ("progress", shown_then_lost),
-    ("released", left_sliced),
+    ("released", left_frozen),
     ("errors", leader_failed),
 )
 
@@ -78,7 +78,7 @@ def uncaught(folder):
     return [spoil.__name__ for rule, spoil in BREAKS if rule not in found_after(spoil)]
 
 
-def test_sliced_jobs_under_aimed_faults_break_no_promise(tmp_path):
+def test_throttled_jobs_under_aimed_faults_break_no_promise(tmp_path):
     asyncio.run(throttle_run.record_run(1, 0.5, tmp_path, scale=4))
     assert throttle_promises.check(change_promises.Record.read(tmp_path)) == []
     assert uncaught(tmp_path) == []
@@ -98,7 +98,7 @@ def long_stall(diaries):
     _erase(diaries, ("beat",), lambda t_s: 3 < t_s < 5.1)
 
 
-def thin_slices(diaries):
+def thin_share(diaries):
     _erase(diaries, ("beat",), lambda t_s: t_s % 2.2 > 0.3)
 
 
@@ -122,7 +122,7 @@ def never_thawed(diaries):
 
 REAL_BREAKS = (
     ("stall", long_stall),
-    ("share", thin_slices),
+    ("share", thin_share),
     ("timeout", no_step),
     ("instances", second_instance),
     ("progress", started_from_nothing),
@@ -138,10 +138,10 @@ def uncaught_in_diaries(record, folder):
             yield rule, spoil.__name__
 
 
-def test_real_programs_keep_their_slices_while_their_agents_are_hit(tmp_path):
+def test_real_programs_keep_running_while_their_agents_are_hit(tmp_path):
     asyncio.run(real_run.record_run(1, 0.6, tmp_path))
     record = change_promises.Record.read(tmp_path)
     diaries = real_promises.read_diaries(tmp_path / "diaries", record.site["zero"])
-    assert any(diary.stalls for diary in diaries)
+    assert any(it["reply"]["sliced"] for it in record.answered("job show"))
     assert real_promises.check(record, diaries) == []
     assert list(uncaught_in_diaries(record, tmp_path)) == []

@@ -1,4 +1,4 @@
-"""What is promised of slices, verdicts, failures and time limits, against the plant's truth."""
+"""What is promised of throttles, verdicts, failures and time limits, against the plant's truth."""
 
 from math import inf
 
@@ -91,7 +91,7 @@ def behind_what_was_shown(record, lines):
 
 
 def released(record):
-    """Status said at the end that no server was paused. Slices can hide in a single sample."""
+    """Status said at the end that no server was paused."""
     last_s = record.meter.t_s[-1]
     stopped = record.meter.columns["paused_servers"][record.meter.between(last_s - 0.3, last_s)]
     if stopped.all():

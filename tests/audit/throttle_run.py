@@ -1,4 +1,4 @@
-"""The audit with unmodified jobs that have true timeouts, and with faults aimed at their slices.
+"""The audit with unmodified jobs that have true timeouts, and with faults aimed at their throttles.
 
     python -m tests.audit.throttle_run --seed N --minutes M --out DIR [--scale 8]
 
@@ -89,7 +89,6 @@ def summary(record):
         "amendments": dict(
             Counter(it["reply"]["accepted"] for it in record.of("amend", status=200))
         ),
-        "probes caught": len(record.of("probe")),
         "jobs at their time limits": len(throttle_promises.failures(record)),
         "restarts": len(record.answered("job restart")),
         "most servers stopped": int(record.meter.columns["paused_servers"].max()),
