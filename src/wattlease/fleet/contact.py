@@ -223,11 +223,16 @@ class SiteContact:
         moved_w = abs(outlook.terms.safe_w - hold.safe_w) if outlook else 0.0
         return self.terms.safe_w if moved_w > BASELINE_ERROR * hold.safe_w else hold.safe_w
 
-    def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
+    def standing_quote(self, left_s: float, now: LeaseTime) -> ShareQuote | None:
         if self._quote:
             quoted_at, quoted_s, quote = self._quote
             if now - quoted_at < QUOTE_STANDS_S and abs(quoted_s - left_s) < NEARLY_S:
                 return quote
+        return None
+
+    def hinted_floor(self, left_s: float, now: LeaseTime) -> ShareQuote:
+        if quote := self.standing_quote(left_s, now):
+            return quote
         floors = self.terms.floors
         in_time = [quote for deadline_s, quote in floors if deadline_s <= left_s + NEARLY_S]
         return in_time[-1] if in_time else floors[0][1]

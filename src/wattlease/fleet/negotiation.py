@@ -86,6 +86,8 @@ class ShareTalks:
         """By site, once they have been asked for. None for one that is still to come."""
         self._is_new = event not in sites.ledger.state.events
         self._fresh = FreshQuotes(sites, window, self._is_new, now)
+        self._offered = {it.name: it.standing_quote(self._left_s, now) for it in self._contacts()}
+        """What an offer rested on. A later quote can be higher, by starts that wait for this."""
 
     def answer(self, now: LeaseTime) -> Choice | Impasse | None:
         """As `advance`, but for a client: an impasse is an offer that can be taken."""
@@ -287,6 +289,8 @@ class ShareTalks:
     def _floor(self, contact: SiteContact, now: LeaseTime) -> ShareQuote:
         """The best that is known: a refusal, or else a quote, or else a hint."""
         quote = (self._quotes or {}).get(contact.name) or contact.hinted_floor(self._left_s, now)
+        if (offered := self._offered.get(contact.name)) and offered.floor_w < quote.floor_w:
+            quote = offered
         for hold in self._asked.get(contact.name, ()):
             if refusal := contact.refused.get(hold.id):
                 quote = replace(
