@@ -5,7 +5,14 @@ import copy
 
 import pytest
 
-from tests.audit import change_promises, plant, real_promises, real_run, throttle_promises, throttle_run
+from tests.audit import (
+    change_promises,
+    plant,
+    real_promises,
+    real_run,
+    throttle_promises,
+    throttle_run,
+)
 
 pytestmark = pytest.mark.full
 

@@ -19,7 +19,7 @@ Library = Any
 """The `amdsmi` module, which has no types, or a stand-in for it."""
 
 
-class Gpu:
+class AmdGpu:
     """One die. On a board with two, the first has the limit and the meter of both."""
 
     def __init__(self, library: Library, handle: object, index: int) -> None:
@@ -114,10 +114,10 @@ class AmdDriver:
     def __init__(self, load: Callable[[], Library]) -> None:
         self._load = load
 
-    def boards(self) -> list[Gpu]:
+    def boards(self) -> list[AmdGpu]:
         return [die for die in self.clocked() if die.has_limit()]
 
-    def clocked(self) -> list[Gpu]:
+    def clocked(self) -> list[AmdGpu]:
         """A partitioned GPU shows several times, as functions of one PCI device."""
         library, first_of = self._load(), dict[str, object]()
         with _explained(library, "the AMD driver"):
@@ -125,7 +125,7 @@ class AmdDriver:
             for handle in library.amdsmi_get_processor_handles():
                 address: str = library.amdsmi_get_gpu_device_bdf(handle)
                 first_of.setdefault(address.rpartition(".")[0], handle)
-        return [Gpu(library, handle, index) for index, handle in enumerate(first_of.values())]
+        return [AmdGpu(library, handle, index) for index, handle in enumerate(first_of.values())]
 
     def close(self) -> None:
         """The library stays open, since the cap and the throttle share its handles."""

@@ -30,7 +30,7 @@ TIMING_S = 0.21
 
 
 @dataclass
-class Reading:
+class CpuReading:
     at: float
     use: CpuUse
     cores: int = 1
@@ -44,7 +44,7 @@ class Reading:
 
 class CoreCounts:
     def __init__(self) -> None:
-        self._readings: dict[CpuCgroup, Reading] = {}
+        self._readings: dict[CpuCgroup, CpuReading] = {}
 
     def follow(self, cgroups: Collection[CpuCgroup], held: Collection[CpuCgroup]) -> None:
         """Forget all others, and count those that are new. Those in `held` have our quota."""
@@ -52,7 +52,7 @@ class CoreCounts:
         new = [each for each in cgroups if each not in readings]
         for cgroup in new:
             with suppress(OSError):
-                readings[cgroup] = Reading(clock.now(), cgroup.use())
+                readings[cgroup] = CpuReading(clock.now(), cgroup.use())
         # A short look at one that has a quota would see only a part of a period.
         if free := set(new).intersection(readings).difference(held):
             time.sleep(FIRST_LOOK_S)
@@ -85,7 +85,7 @@ class CoreCounts:
         reading.time_at = clock.now() + (0 if give_up() else RETRY_S)
 
 
-def _read(cgroup: CpuCgroup, reading: Reading, is_first: bool) -> None:
+def _read(cgroup: CpuCgroup, reading: CpuReading, is_first: bool) -> None:
     now, use = clock.now(), cgroup.use()
     ran_cores = (use.ran_s - reading.use.ran_s) / (now - reading.at)
     if is_first:

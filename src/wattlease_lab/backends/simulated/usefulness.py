@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from wattlease_lab.backends.simulated import windows
 from wattlease_lab.backends.simulated.commitments import Commitment
 from wattlease_lab.backends.simulated.plan import SimPlan
+from wattlease_lab.backends.simulated.variations import SLOW_SWING
 from wattlease_lab.checks.findings import Finding
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.record import DrillRecord, FaultLine
@@ -36,7 +37,9 @@ def _check_first_offer(plan: SimPlan, record: DrillRecord) -> Iterator[Finding]:
     scenario = plan.scenario
     alone = not (scenario.reserves or scenario.standing_limits)
     usual = scenario.servers >= LEAST_SERVERS and all(job.registered for job in scenario.jobs)
-    for first in exchanges(record.history)[: alone and usual]:
+    # From a baseline in its trough, such a gang may rise by more than all other jobs can give.
+    rising = any(job.workload == SLOW_SWING and job.stops_by == "never" for job in scenario.jobs)
+    for first in exchanges(record.history)[: alone and usual and not rising]:
         sent, answer = first.sent, first.answer
         plain = sent.hall is None and sent.id.removesuffix("-offer") not in plan.options
         if plain and sent.deadline_s >= LEAST_DEADLINE_S and answer.feasible_mw == 0:

@@ -29,6 +29,8 @@ from wattlease_lab.scenario.schema import (
     ScenarioEvent,
 )
 
+SLOW_SWING = "phased"
+"""The workload that `slow_swing` adds."""
 DAY_S = 86_400
 TOO_MUCH = 0.99
 """A share of the load that no site can drop, so that the request is answered with an offer."""
@@ -184,7 +186,7 @@ def slow_swing(rng: Random, plan: SimPlan) -> SimPlan:
     scenario, kind = plan.scenario, plan.scenario.server_types[0]
     swing, period_s = rng.uniform(0.15, 0.4), rng.uniform(40, 150)
     busy_w = rng.uniform(1.2 * kind.idle_w / (1 - swing), kind.peak_w / (1 + swing))
-    phased = JobProfile("phased", kind.name, busy_w, 0.5, swing, period_s)
+    phased = JobProfile(SLOW_SWING, kind.name, busy_w, 0.5, swing, period_s)
     nodes = max(1, kind.count // scenario.site.halls // 2)
     weight, pausable = rng.choice((1, 50)), rng.random() < 0.5
     gang = JobGroup(phased.name, 1, nodes, weight, pausable, checkpoint_gb=5 * nodes)
