@@ -1,4 +1,4 @@
-"""A job that says nothing is only throttled, and what an earlier release wrote keeps its meaning."""
+"""A job that says nothing is throttled, and what an earlier release wrote keeps its meaning."""
 
 import json
 

@@ -74,7 +74,7 @@ async def exercise(cluster, wire, faults, draws, seed, end_s):
 
 
 async def settle(wire):
-    """With the faults over and the events cancelled, every move must end and no job be throttled."""
+    """With the faults over and the events cancelled, every move and every throttle must end."""
     for name in {call["id"] for call in wire.calls if call["what"] == "submit"}:
         await wire.insist("cancel", "grid", "/v1/events/{}/cancel", {}, name)
     while True:
