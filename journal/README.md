@@ -271,3 +271,4 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [shared-nodes](shared-nodes.md): slicing shared Slurm nodes in units, and part of a large gang.
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
 - [command-start](command-start.md): how soon a command starts.
+- [least-speed](least-speed.md): a floor on a job's speed that holds with no leader, and what it costs an offer.

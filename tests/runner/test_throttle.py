@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.runner.harness import scan, shell, throttle_of
 from tests.runner.slices import slicers
+from wattlease.model.lever import SpeedFloor
 from wattlease.runner.cpu_cgroups import CpuCgroup, CpuHierarchy, enable_in_v2
 from wattlease.runner.instance import RankInMemory
 from wattlease.runner.quotas import Quotas
@@ -111,3 +112,10 @@ def test_in_v2_no_controller_is_handed_down_by_a_cgroup_that_has_processes(
     (tmp_path / "unit/cgroup.procs").write_text("7\n" * agent_is_there, "ascii")
     enable_in_v2(job)
     assert (tmp_path / "unit/cgroup.subtree_control").exists() != agent_is_there
+
+
+def test_a_jobs_floor_is_known_to_the_next_agent_and_to_a_guard_with_no_disk(yard):
+    runner, start = yard.runner(), yard.start(shell("exec sleep 900", least_speed=0.5))
+    runner.launch(replace(start, floor=SpeedFloor(3000.0, 0.6)))
+    assert (scan(yard.runner()).least_w, scan(runner).least_share) == (3000.0, 0.6)
+    assert RankInMemory(runner._memory, "a", runner._calendar).least_w() == 3000.0

@@ -1,0 +1,53 @@
+# A job's least speed
+
+## The problem
+
+`JobSpec.least_speed` could be set, by users and by Slurm's and Kubernetes' rules, and nothing read it. An event took such a job to a fifth of its speed like any other.
+A floor in the planner alone would not do, since five things lower a server without it: a relay's firing, a lapse, the taper before a lapse, an agent's restart and the guard.
+
+## The design
+
+`lever.speed_floor` gives one level for a job, from its server type and its declared workload. It is the cap that leaves the job its speed at the top of its swing or, if the lowest cap leaves more than that, a throttle.
+The `Start` carries it, and the rank's record in memory keeps it, so a new agent and a guard with no disk both find it.
+
+In the leader it goes into `Draws.floor_w`, which already meant the lowest order that a job allows, and may now lie above the knee. The lowest cap and the safe cap are each one maximum with that.
+`full_speed` enters the same function as a floor at the peak.
+
+| what was weighed | what was chosen, and why |
+| --- | --- |
+| a trait of the unit, as `least_share` is | A column by server. The parts of one Slurm job can be on different types, and need different watts for one speed |
+| `full_speed` as exactly a least speed of 1 | They share the lowest cap, but not the safe cap. The docs promise that a `full_speed` server caps itself with no lease, and adapters set it for jobs that never asked for it |
+| the measured speed curve | The declared one. The agent must keep the floor with no leader, and a floor that rose as the job was measured would take back watts that were already sold. So a job that is worse than declared runs slower than it asked |
+| a floor that follows a new site file | The change is refused while the job runs. Otherwise the leader could count on watts that a cut-off agent will not give |
+| an operator may move it | Refused, as for `pause = "never"`. In the first 23 seeds three moves left such a job still for 3.5 to 11.8 s |
+
+## The start
+
+A free server has its lowest cap, and a cap takes 2 s to rise. Each row is one simulated start of a job with a floor of 0.97, on 20 servers.
+
+| the cap is raised | no limit | under a limit that binds |
+| --- | --- | --- |
+| by the leader, after the launch | never too slow; launched after 0.5 s | too slow for 2.5 s; launched after 2.5 s |
+| by the agent, as the `Start` arrives (chosen) | never too slow; launched after 2.9 s | never too slow; launched after 5.7 s |
+
+The server is empty then, so nothing rises, and the leader already waits for a cap to settle before it launches. It costs about 3 s for each start of a job whose floor is a cap.
+The launch is then a larger step. On a site whose ramp limit was 4.55 kW/s, one server started with 5.24 kW, so such a job is now refused when it is submitted.
+
+Another scheduler's job is running when it is registered, so its agent leaves the raise to the leader and the ramp. If that agent restarts, or its guard acts, in those few seconds, the cap goes to the floor unpaced, since neither knows the last one.
+
+The first test of the gate showed one more thing: a job that a booking could not bear kept out later jobs of its workload that had no floor. The least speed is now part of what makes two waiting jobs alike.
+
+## What it costs an offer
+
+Twenty simulated servers draw 122 kW, and every job has the same floor. Idle is 1,150 W, the lowest cap 4,650 W and the slowdown 0.45.
+
+| least speed | level counted, W | offer in 1 s, kW | in 10 s |
+| --- | --- | --- | --- |
+| none | 2,025 | 63.8 | 76.5 |
+| 0.25 | 2,241 | 54.4 | 72.2 |
+| 0.5 and 0.8 | 4,650 | 2.2 | 25.2 |
+| 0.9 | 5,067 | 1.3 | 17.7 |
+| 0.95 | 5,567 | 0 | 8.8 |
+| 1 | 6,100 | 0 | 0 |
+
+A job with a floor never dips, which is most of the loss in 1 s at 0.25. At 0.5 and 0.8 the jobs allow a throttle, but none allows one as deep as 0.6, so it is never timed and does not count. One job of that type that allows a deeper throttle is enough to time it.
