@@ -5,10 +5,10 @@ number of processes may do this side by side: all that they need to agree on is 
 in a folder of notes. journal/cpu-throttle.md has the measurements behind each rule.
 """
 
-import hashlib
 import os
 import threading
 import time
+import zlib
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
@@ -92,7 +92,8 @@ class Quotas:
         return had_us, wanted_us
 
     def _file(self, cgroup: CpuCgroup) -> Path:
-        return self._notes / f"{hashlib.sha256(os.fsencode(cgroup.path)).hexdigest()[:20]}.json"
+        path = os.fsencode(cgroup.path)  # The guard must not load hashlib, which takes megabytes.
+        return self._notes / f"{zlib.crc32(path):08x}{zlib.crc32(path[::-1]):08x}.json"
 
     def _write(self, note: QuotaNote) -> None:
         self._notes.mkdir(0o700, exist_ok=True)

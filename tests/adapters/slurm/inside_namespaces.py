@@ -43,10 +43,12 @@ CHECK_S = LIMIT_CHECK_S + 30
 """Slurm has ended a job this long after its time ran out, with room for a busy machine."""
 
 
+REST = "for _ in 1 2 3 4 5 6 7 8 9; do sleep 0.01; done"
+"""A tenth of a second, in sleeps that are much shorter than a slice, so that slices slow it."""
+
+
 def counter(name: str, to: int) -> str:
-    """Ten a second. Its sleeps are much shorter than a slice, so that slices slow it."""
-    rest = "for _ in 1 2 3 4 5 6 7 8 9; do sleep 0.01; done"
-    return f"for i in $(seq {to}); do echo {name} $i; {rest}; done"
+    return f"for i in $(seq {to}); do echo {name} $i; {REST}; done"
 
 
 def growing(slurm: RealSlurm, job: str, word: str = "", for_s: float = 1) -> bool:
@@ -722,7 +724,7 @@ def test_an_event_slices_jobs_and_holds_the_queue_through_a_failover(yard, tmp_p
         eventually(lambda: not box.client.status().scheduler_silent)
         standby = subprocess.Popen(start_adapter)
         finish = slurm.folder / "finish"
-        script = f"i=0; until [ -e {finish} ]; do i=$((i+1)); echo count $i; sleep 0.1; done"
+        script = f"i=0; until [ -e {finish} ]; do i=$((i+1)); echo count $i; {REST}; done"
         cheap = [slurm.submit(script, "--time=1", CHEAP) for _ in range(3)]
         spares = [slurm.submit("sleep 900") for _ in range(2)]
         eventually(lambda: box.client.jobs(state="running").total == 5)
