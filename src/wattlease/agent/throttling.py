@@ -32,6 +32,7 @@ class Throttler:
         "_check_at",
         "_device",
         "_dip_factor",
+        "_dip_shows",
         "_failures",
         "_given_up_until",
         "_goal",
@@ -67,6 +68,8 @@ class Throttler:
         """The most that the server can draw with no throttle, until its cap has bitten."""
         self._failures = self._traits = 0
         self._over_level = self._shared = False
+        self._dip_shows = False
+        """A dip is over, but the meter has yet to show that."""
         self.timer = ThrottleTimer()
 
     @property
@@ -80,7 +83,8 @@ class Throttler:
         if not self.level_w:
             return self._traits
         over = leases.OVER_THROTTLE if self._failures else 0
-        return self._traits + over + (leases.DIPPING if self._is_dipping else 0)
+        dipping = self._is_dipping or self._dip_shows
+        return self._traits + over + (leases.DIPPING if dipping else 0)
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -118,6 +122,8 @@ class Throttler:
             level_w = lever.floor_w(self._kind, max(found, self._least))
             self._before_w, self._capped_at = self._kind.peak_w, now + self._ratings.cap_check_s
             self._head_for(level_w, found, now)
+        elif found > self._asked + 1e-3 and self._is_dipping:  # The guard has been ending it.
+            self._head_for(self.level_w, min(found, self._goal), now)
         return self.level_w != was_w
 
     def lower(self, level_w: float, loosest_cap_w: float, now: LeaseTime) -> None:
@@ -133,7 +139,7 @@ class Throttler:
 
     def time_fall(self, from_w: float, now: LeaseTime) -> None:
         """It has just been lowered from this steady draw, with no throttle before."""
-        if from_w and not self._shared:
+        if from_w:
             self.timer.begin(self._kind, self._ratings, from_w, self._asked, self._goal, now)
             self._before_w = min(self._before_w, max(from_w, self._kind.min_cap_w))
 
@@ -157,6 +163,7 @@ class Throttler:
         if now >= self.timer.read_at:
             self.timer.read(draw_w, now)
         if now >= self._check_at:
+            self._dip_shows = False
             self._check(draw_w, now)
         if self._asked < self._goal:
             self._step(now)
@@ -196,7 +203,7 @@ class Throttler:
     def _head_for(self, level_w: float, share: float, now: LeaseTime) -> None:
         """Set this share now, and return to the level's own if that is higher."""
         self.level_w, self._goal = level_w, self._share_of(level_w)
-        if share < self._least <= self._goal:
+        if share < min(self._least, self._goal):
             self._pace = (self._goal - share) / lever.DIP_RETURN_S
         elif share < self._goal - 1e-3:  # It was on a slope, which ends here.
             self.level_w = lever.floor_w(self._kind, share)
@@ -206,6 +213,8 @@ class Throttler:
         self._stepped_at, self._slope_ends_at = now + lever.DIP_HOLD_S, -inf
         self._failures, self._over_level, self._lifts_at = 0, False, inf
         self._command(share)
+        if share >= 1:  # Nothing checks a lift, and the next job may allow no throttle.
+            self._command(share)
         self._await_check(now)
 
     def _step(self, now: LeaseTime) -> None:
@@ -225,7 +234,7 @@ class Throttler:
             # No meter can tell an ignored loosening from a job that wants no more.
             self._command(self._asked)
         if self._asked == self._goal:
-            self._slope_ends_at = -inf
+            self._dip_shows, self._slope_ends_at = self._slope_ends_at == -inf, -inf
             self._await_check(now)
             self.timer.await_end(self._ratings, now)
 
@@ -242,7 +251,9 @@ class Throttler:
             return
         span_w = (kind.min_cap_w if capped else self._before_w) - kind.idle_w
         if draw_w > (kind.idle_w + (1 - TAKEN * (1 - self._goal)) * span_w) * tolerance:
-            self._failures += 1
+            # A reading over the cap is the cap's failure, and then the throttle is all there is.
+            over_cap = capped and draw_w > kind.min_cap_w * tolerance
+            self._failures = 1 if over_cap else self._failures + 1
             if self._failures >= GIVES_UP_AFTER:
                 self._given_up_until = now + GIVES_UP_FOR_S
             else:
@@ -252,7 +263,7 @@ class Throttler:
         self._failures = 0
         was_over = self._over_level
         self._over_level = capped and not self._is_dipping and draw_w > self.level_w * tolerance
-        if was_over and self._over_level and self._goal > self._least:
+        if was_over and self._over_level:
             wanted = (self.level_w - kind.idle_w) / (draw_w - kind.idle_w)
             self._goal, self._over_level = max(self._goal * wanted, self._least), False
             self._command(self._goal)

@@ -117,7 +117,7 @@ def test_a_drop_is_kept_when_time_limits_end_its_load_first(waiting):
     live.submit("job", servers=20, pause="freeze", time_limit_s=100)
     if waiting:
         live.submit("waiting", servers=20, pause="never")
-    live.wait(25)
+    live.settle(at_least_s=25)
     live.assert_kept(live.event("later", 10, notice_s=300, drop_mw=0.08))
 
 
@@ -345,7 +345,7 @@ def test_a_short_dip_in_load_does_not_stay_in_a_drop_that_nothing_can_be_parked_
 
 
 @pytest.mark.full
-def test_a_deep_drop_is_kept_while_sliced_jobs_end_and_are_replaced_from_the_queue():
+def test_a_deep_drop_is_kept_while_throttled_jobs_end_and_are_replaced_from_the_queue():
     live = LiveSite(100, jobs=(JobGroup("work", 0),), layout={"ramp_mw_per_s": 0.2})
     live.submit("gang", 55, servers=8)
     for number in range(92):
