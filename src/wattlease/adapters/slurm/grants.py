@@ -4,14 +4,12 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
 from wattlease.adapters.common.ports import ClusterApi, HoldSpan, LogPort
 from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
 from wattlease.adapters.slurm.limits import why_unlendable
 from wattlease.adapters.slurm.ports import QueueEntry, nodes_of
-from wattlease.adapters.slurm.rules import JobRules
+from wattlease.adapters.slurm.rules import JobRules, ways_to_start
 from wattlease.adapters.slurm.view import SlurmView
 from wattlease.model.api import GRANT_LIFE_S, ExternalPause, ReserveStart
 from wattlease.model.site import Site
@@ -74,7 +72,7 @@ class StartGrants:
         """For the hungriest type among `nodes`. None if none is a server with a workload."""
         site = self._site
         kinds = self._types_of(nodes)
-        options = [replace(job, partitions=(name,)) for name in job.partitions] or [job]
+        options = ways_to_start(job)
         specs = list(
             filter(None, (self._rules.spec(x, kind, 1) for x in options for kind in kinds))
         )
