@@ -191,6 +191,21 @@ def test_a_weak_throttle_is_tightened_to_meet_its_level_but_not_past_the_least(l
     assert draw_w(bench) <= max(level_w * (1 + RATED.meter_tolerance), 235)
 
 
+def test_what_the_meter_made_it_take_is_not_given_back_beside_a_raise():
+    bench = LeverBench()
+    bench.machine.untouched = 0.2
+    bench.order(310)
+    bench.hold(60)
+    bench.machine.untouched, before = 0.0, bench.machine.share  # Its fans have wound down.
+    bench.order(1000, rise=True)
+    bench.hold(5)
+    assert before < 0.5 and bench.machine.share == approx(before + 0.3, abs=0.004)
+    assert (bench.report.cap_w, bench.machine.cap_w) == (approx(draw_w(bench), abs=1), 400)
+    bench.order(1000, rise=True)
+    bench.hold(5)
+    assert draw_w(bench) == WANT_W
+
+
 def test_the_meter_of_a_shared_server_is_not_held_against_its_throttle():
     bench = LeverBench()
     bench.machine.rank.shared, bench.machine.untouched = True, 0.8

@@ -146,6 +146,10 @@ class Throttler:
     def loosen(self, level_w: float, now: LeaseTime) -> None:
         """Begin the slope to a higher level. From the lowest cap on, that leaves no throttle."""
         kept = self._goal / self._share_of(self.level_w)  # What the meter has made it take more.
+        if kept < 0.99 and level_w >= self._kind.min_cap_w - 0.5:
+            # The leader has room only for the rise that it ordered. It learns here of the rest.
+            share = self._goal + 1 - self._share_of(self.level_w)
+            level_w, kept = lever.floor_w(self._kind, share), 1.0
         self.level_w = level_w if level_w < self._kind.min_cap_w - 0.5 else 0.0
         self._goal = self._share_of(self.level_w) * (kept if self.level_w else 1.0)
         self._pace = (self._goal - self._asked) / lever.SLOPE_S
