@@ -18,7 +18,7 @@ metadata:
 ---
 # The gate is closed to the namespaces that the adapter lists here, under `namespaces`,
 # and to the waiting pods that it lists under `held`.
-# For grace.yaml, it says under `least-run.NAMESPACE` how deep a namespace's slices go.
+# For grace.yaml, it says under `least-run.NAMESPACE` how deep a namespace's throttle goes.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: gate, namespace: wattlease}

@@ -1,4 +1,4 @@
-# A pod stays sliced while it starts and while it is deleted, so both take longer. This lengthens
+# A pod stays throttled while it starts and is deleted, so both take longer. This lengthens
 # each new pod's grace period to match, the probes that time its containers' starts, and its probes'
 # timeouts. The times that the pod asked for are kept in the annotations wattlease/grace-s,
 # wattlease/start-s and wattlease/probe-s.
@@ -102,7 +102,7 @@ spec:
   policyName: wattlease-grace
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
 ---
-# Nobody can raise a pod's own deadline later. Such a pod is never sliced, but its node may be
+# Nobody can raise a pod's own deadline later. Such a pod is never throttled, but its node may be
 # capped, whether or not its namespace has opted in. So this gives it four times as long, and keeps
 # what it asked for in wattlease/deadline-s.
 apiVersion: admissionregistration.k8s.io/v1beta1
