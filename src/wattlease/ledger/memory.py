@@ -78,7 +78,7 @@ class LoggedCeilings(Struct):
     lifts: list[tuple[bytes, bytes]] = []
     """Servers whose ceilings have been lifted since, and their new ones. Oldest first."""
     shifts: bytes = b""
-    """How far each server's slices have been shifted. It is empty if none has."""
+    """Unused. Releases before 0.7 stored the shifts of slices here."""
     revision: int = -1
     """Of the inventory that their leader had."""
     former: bytes = b""

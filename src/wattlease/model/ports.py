@@ -130,13 +130,13 @@ class LocalCheckpoint(Struct, frozen=True):
 
 
 class Calendar(Protocol):
-    """What a runner times patterns by."""
+    """What a runner times a gang's slices by."""
 
     def calendar(self) -> float:
-        """The time that patterns run by, in seconds from the Unix epoch."""
+        """The time that slices run by, in seconds from the Unix epoch."""
 
     def clock_in_doubt(self) -> bool:
-        """While it is, a sliced gang's rank is not `pausable`. A pattern that has begun goes on."""
+        """While it is, a gang's rank begins no slices. Those that have begun go on."""
 
 
 class Runner(Calendar, Protocol):
@@ -158,7 +158,7 @@ class Runner(Calendar, Protocol):
         """The order that started the rank that is here, if that is still known."""
 
     def pause(self) -> None:
-        """Freeze it, hold it between steps, or leave its pattern running, until `resume`."""
+        """Freeze it, or hold it between steps, until `resume`."""
 
     def resume(self) -> None: ...
 
