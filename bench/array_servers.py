@@ -1,7 +1,7 @@
 """Arrays that stand in for a scenario's relays, agents and stores, so that a leader runs alone.
 
-They obey at once, and no cap fails. That is enough to give a leader its usual work, and is no
-test of its promises.
+They obey at once, and no cap or throttle fails. That is enough to give a leader its usual work,
+and is no test of its promises.
 """
 
 import numpy as np
@@ -11,11 +11,12 @@ from wattlease.model.copies import Sync, Synced
 from wattlease.model.jobs import Shard
 from wattlease.model.leases import Digest, Grant, Phase
 from wattlease.model.release import THIS
-from wattlease.model.slices import PERIOD_S
 
 SHARD = 100, bytes(32)
 STORE_BOOT = RELAY_BOOT = 1
 SAVE_S = 1.0
+TIMED_S = 2.5, 7.5
+"""From when and until when a server reports that its new throttle was as rated."""
 
 
 class ArrayServers:
@@ -24,18 +25,13 @@ class ArrayServers:
         self._rng = rng = np.random.default_rng(seed)
         count, kinds = len(site.servers), [site.type_named[x.type] for x in site.servers]
         self._idle_w, self._least_w = np.array([(x.idle_w, x.min_cap_w) for x in kinds]).T
-        self._jobs = np.zeros((6, count))
+        self._jobs = np.zeros((4, count))
         self._jobs[2] = 1
         self.rows = rows = np.zeros(count, leases.READING_FIELDS)
         for job in genesis.running:
-            load, at, pattern = (
-                site.workload_named[job.spec.workload],
-                list(job.servers),
-                job.pattern,
-            )
-            slices = (pattern.phase_s, pattern.run_s) if pattern else (0, 0)
+            load, at = site.workload_named[job.spec.workload], list(job.servers)
             swing = load.swing, load.swing_period_s, rng.random()
-            self._jobs[:, at] = np.array([[load.busy_w, *swing, *slices]]).T
+            self._jobs[:, at] = np.array([[load.busy_w, *swing]]).T
             rows["token"][at], rows["phase"][at] = job.token, Phase.RUNNING
         rows["server"], rows["session"], rows["version"] = np.arange(count), 1, 1
         rows["cap_w"] = [kind.peak_w for kind in kinds]
@@ -43,6 +39,7 @@ class ArrayServers:
         rows["want_w"] = self._jobs[0] * rng.normal(1, 0.005, count)
         rows["peak_w"], rows["watched_s"] = rows["want_w"] * (1 + self._jobs[1]), 600
         self._from_w, self._changed_at = rows["cap_w"].copy(), np.full(count, -1e9)
+        self._throttled_at = np.full(count, -1e9)
         self._renews_at = now + rng.random(count)
         self.cut = np.zeros(count, bool)
         self.relays = [_Relay(self, index, rng.random() / 4) for index in range(len(site.relays))]
@@ -60,18 +57,23 @@ class ArrayServers:
 
     def lapse(self):
         """Those that are cut off cap themselves."""
-        self.rows["cap_w"][self.cut] = self._least_w[self.cut]
+        self.rows["cap_w"][self.cut] = np.minimum(self.rows["cap_w"], self._least_w)[self.cut]
 
     def power_w(self, now):
         return float(self.draw_w(np.arange(len(self.rows)), now).sum())
 
     def draw_w(self, at, now):
-        busy_w, swing, period_s, swing_phase, phase_s, run_s = self._jobs[:, at]
+        busy_w, swing, period_s, swing_phase = self._jobs[:, at]
         want_w = busy_w * (1 + swing * np.where((now / period_s + swing_phase) % 1 < 0.5, 1, -1))
         left = np.clip(1 - (now - self._changed_at[at]) / self.site.ratings.cap_settle_s, 0, 1)
-        cap_w = self.rows["cap_w"][at] + (self._from_w[at] - self.rows["cap_w"][at]) * left
-        runs = (self.rows["flags"][at] & leases.RUN != 0) | ((now - phase_s) % PERIOD_S < run_s)
-        return np.maximum(np.minimum(want_w, cap_w) * runs, self._idle_w[at])
+        level_w, idle_w, least_w = self.rows["cap_w"][at], self._idle_w[at], self._least_w[at]
+        cap_w = np.maximum(level_w, least_w)
+        cap_w += (self._from_w[at] - cap_w) * left
+        share = np.minimum((level_w - idle_w) / (least_w - idle_w), 1)
+        # As by a perfect dip, a throttle gives at once what its cap has yet to give.
+        cap_w = np.where(share < 1, least_w, cap_w)
+        share *= self.rows["flags"][at] & leases.RUN != 0
+        return idle_w + share * np.maximum(np.minimum(want_w, cap_w) - idle_w, 0)
 
     def report(self, servers, asked, own, now):
         """The rows of those that are asked, or due to renew."""
@@ -79,12 +81,13 @@ class ArrayServers:
         renew_s, late_s = self.site.timing.renew_s, now - self._renews_at[at]
         self._renews_at[at] += (late_s >= 0) * (late_s // renew_s + 1) * renew_s
         self.rows["counter"][at] += 1
-        rows, (phase_s, run_s) = self.rows[at], self._jobs[4:, at]
+        rows, throttled_s = self.rows[at], now - self._throttled_at[at]
         noise = self._rng.normal(1, self.site.ratings.meter_noise, len(at))
         rows["heard"], rows["speed"] = now, -1
         rows["draw_w"] = self.draw_w(at, now - self.site.ratings.meter_lag_s) * noise
-        stopped_s = np.where(run_s, (now - phase_s - run_s) % PERIOD_S, now - self._changed_at[at])
-        rows["stopped_s"] = np.where(rows["flags"] & leases.RUN, -1, stopped_s)
+        rows["throttle_s"] = np.where(
+            (TIMED_S[0] < throttled_s) & (throttled_s < TIMED_S[1]), 0, -1
+        )
         return rows
 
     def obey(self, servers, table, grant, now):
@@ -102,9 +105,11 @@ class ArrayServers:
         run = table["run"] & (was["token"] > 0) & (rises | (was["flags"] & leases.RUN != 0))
         flags = leases.LEASED | leases.RUN * run
         changed = at[(cap_w != was["cap_w"]) | (flags != was["flags"])]
-        self._from_w[changed], self._changed_at[changed] = self.rows["cap_w"][changed], now
+        self._from_w[changed] = np.maximum(self.rows["cap_w"], self._least_w)[changed]
+        self._changed_at[changed], least_w = now, self._least_w[at]
+        self._throttled_at[at[(cap_w < least_w) & (was["cap_w"] >= least_w)]] = now
         self.rows["version"][changed] += 1
-        self.rows["cap_w"][at], self.rows["flags"][at] = np.maximum(cap_w, self._least_w[at]), flags
+        self.rows["cap_w"][at], self.rows["flags"][at] = cap_w, flags
         self.rows["term"][at], self.rows["sequence"][at] = term, table["sequence"]
 
     def do(self, server, task):

@@ -93,7 +93,7 @@ def fill(writer, pods):
 
 
 def seconds_to_amend(box, writer, trial):
-    """From a pod that allows no slices to the cluster's knowing of it."""
+    """From a pod that allows no throttle to the cluster's knowing of it."""
     [job] = box.client.jobs(state="running", search=writer.nodes[-trial]).items
     writer.add_pod(-trial, **{"wattlease/pause": "never"})
     began = time.monotonic()

@@ -1,6 +1,6 @@
-"""Unmodified jobs: ours beside capping, freezing and slicing at random phases, on the same seeds.
+"""Unmodified jobs: ours beside capping and freezing, on the same seeds.
 
-python bench/rivals.py [rated rated-gaps thin ...] [--runs 5] [--at-once 1] [--rivals-only]
+python bench/rivals.py [rated thin ...] [--runs 5] [--at-once 1] [--rivals-only]
 
 Where a scenario takes the whole offer, this gives the megawatts that each can hold. Otherwise it
 gives the throughput that each loses. Ours is a drill, and is promised beforehand. The rivals are
@@ -13,8 +13,7 @@ from functools import partial
 import policies
 import shared
 
-NAMES = "rated", "rated-gaps", "thin", "real", "queued", "real-calm"
-RIVALS = policies.POLICIES | {"slice by priority": policies.slice_by_priority}
+NAMES = "rated", "thin", "real", "queued", "real-calm"
 
 
 def rival(scenario, policy):
@@ -35,7 +34,8 @@ def ours(result, takes_offer):
 
 
 def measure(scenario, out, rivals_only):
-    figures = {f"{name} (reimplemented)": rival(scenario, each) for name, each in RIVALS.items()}
+    rivals = policies.POLICIES.items()
+    figures = {f"{name} (reimplemented)": rival(scenario, each) for name, each in rivals}
     if rivals_only:
         return [], figures
     result = shared.drill(scenario, out)

@@ -2,7 +2,7 @@
 
     python bench/shared_servers.py [exclusive shared chained] [--runs 3] [--scale 0.125]
 
-The site is `rated-gaps`, scaled down and simulated. The Slurm adapter's own registry tells it of
+The site is `rated`, scaled down and simulated. The Slurm adapter's own registry tells it of
 the jobs. `shared` adds three one-node jobs to every server, which come and go. In `chained` each
 gang also reaches into the next one's first server, which ties whole halls together. At the end the
 whole offer is taken, and must be kept while the jobs go on changing.
@@ -30,8 +30,8 @@ from wattlease_lab.scenario.genesis import Genesis
 LAYOUTS = "exclusive", "shared", "chained"
 MORE_TENANTS = 3
 TENANT_LIFE_S = 1800
-WARM_S, WATCHED_S = 480, 60
-"""Every job's stop has been measured by the end of the first."""
+WARM_S, WATCHED_S = 90, 60
+"""Caps and throttles have been timed by the end of the first."""
 HOLD_S = 20
 
 
@@ -134,7 +134,7 @@ def main():
     parser.add_argument("--at-once", type=shared.positive, default=3)
     given = parser.parse_args()
     scenarios = [
-        miniature(shared.scenario_named("rated-gaps", name=layout, seed=seed), given.scale)
+        miniature(shared.scenario_named("rated", name=layout, seed=seed), given.scale)
         for seed in shared.seeds(given)
         for layout in given.layouts
     ]

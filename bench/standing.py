@@ -32,7 +32,7 @@ WORKLOADS = (
 )
 FROM_S, EVERY_S, DEADLINE_S = 15, 2, 4
 FLOOR, HIGHEST = 0.62, 1.08
-"""Of the full site's load. Caps alone reach 0.76, so the lowest limits need slices."""
+"""Of the full site's load. Caps alone reach 0.76, so the lowest limits need throttles."""
 TIDE_S = 1500.0
 WORK_S = 400, 2000
 CHECKPOINT_EVERY_S = 300.0
