@@ -114,7 +114,10 @@ class _Moving:
         fall_w = excess(was_w - self._top_w) * ~envelope.verified[servers]
         changes = envelope.changes
         throttled_w = changes.was_w[servers] - np.maximum(changes.bitten_w[servers], self._top_w)
-        self.by_throttle_w = between(throttled_w, 0, fall_w)
+        # One that has gone off is never read again, and no cap's failure could undo that fall.
+        self.by_throttle_w = between(
+            np.where(standing.off[servers], fall_w, throttled_w), 0, fall_w
+        )
         self._by_cap_w = fall_w - self.by_throttle_w
 
     def at(self, at: LeaseTime) -> tuple[Floats, Floats, Floats]:
@@ -129,6 +132,10 @@ class _Moving:
             failed_w = failed_w + excess(began_w - failed_w) * left
         worst_w = np.maximum(took_w + self._by_cap_w, failed_w)
         took_w = took_w + self._by_cap_w * cap_left(ratings, elapsed_s)
+        if self._draws.lag_s.any():  # A cap may overtake a slow throttle.
+            capped_w = self._envelope.changes.falling_cap_w(self.servers, at)
+            capped_w = np.maximum(capped_w, self._draws.running_w(self._draws.knee_w))
+            took_w = np.minimum(took_w, np.maximum(capped_w, self._top_w))
         lapsed_s = at - self._lapse_at
         lapsing_w = excess(took_w - self._leaseless_w) * (1 - cap_left(ratings, lapsed_s))
         return took_w - lapsing_w, worst_w, failed_cap_chance(ratings, lapsed_s) * (lapsing_w > 0)

@@ -28,6 +28,19 @@ MOST_LEFT = 0.4
 _RESULT = "throttle_s", "throttle_left"
 
 
+def with_throttles(inventory: Inventory, logged: dict[str, ThrottleSpeed]) -> Inventory:
+    """A copy with these findings."""
+    rated, rated_s = alias(inventory), inventory.site.ratings.pause_settle_s
+    found = [logged.get(kind.name) for kind in inventory.site.server_types]
+    lags_s = [max(x.settle_s - rated_s, 0.0) if x and x.left < 1 else 0.0 for x in found]
+    left = [x.left if x else 1.0 for x in found]
+    rated.throttle_lag_s = np.array(lags_s, np.float32)[inventory.type]
+    rated.throttle_left = np.array(left, np.float32)[inventory.type]
+    rated.untried = np.array([x is None for x in found])[inventory.type]
+    rated.lags_s = [*filter(None, lags_s)]
+    return rated
+
+
 class ThrottleSpeeds:
     def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
         self._inventory, self._ledger = allocations.inventory, allocations.ledger
@@ -49,14 +62,15 @@ class ThrottleSpeeds:
         found = (self._found.get(name) for name in self._names)
         return np.array([x is None or (x.samples < LEAST_SAMPLES and x.is_poor) for x in found])
 
-    def watch(self, view: SiteSnapshot, probed: Mask) -> None:
-        """`probed` has the types whose probes are over, so that no more samples will come."""
+    def watch(self, view: SiteSnapshot, probed: Mask, over: Mask) -> None:
+        """`probed` has servers. `over` has the types whose probes will give no more samples."""
         readings = view.envelope.server_table.readings
         told = (readings["throttle_s"] >= 0) & view.responsive
+        told &= probed | (view.allocations.unsliced_share == 0)
         if len(at := np.flatnonzero(told)):
             kinds = self._inventory.type[at]
             for kind in np.unique(kinds).tolist():
-                if len(its := at[kinds == kind]) >= LEAST_SAMPLES or probed[kind]:
+                if len(its := at[kinds == kind]) >= LEAST_SAMPLES or over[kind]:
                     self.timed_at[kind] = view.now
                     self._conclude(kind, *(readings[x][its] for x in _RESULT))
         if self._found != self._ledger.state.throttles:
@@ -66,15 +80,7 @@ class ThrottleSpeeds:
         """A copy with the logged findings. Each new one makes another copy."""
         logged = self._ledger.state.throttles
         if self._rated_on != (inventory, logged):
-            self._rated = rated = alias(inventory)
-            found = [logged.get(name) for name in self._names]
-            rated_s = inventory.site.ratings.pause_settle_s
-            lags_s = [max(x.settle_s - rated_s, 0.0) if x and x.left < 1 else 0.0 for x in found]
-            left = [x.left if x else 1.0 for x in found]
-            rated.throttle_lag_s = np.array(lags_s, np.float32)[inventory.type]
-            rated.throttle_left = np.array(left, np.float32)[inventory.type]
-            rated.untried = np.array([x is None for x in found])[inventory.type]
-            rated.lags_s = [*filter(None, lags_s)]
+            self._rated = with_throttles(inventory, logged)
             self._rated_on = inventory, dict(logged)
         return self._rated
 
