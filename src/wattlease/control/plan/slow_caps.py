@@ -2,7 +2,7 @@
 
 An agent checks a cap after the time in the site file, whatever the leader has measured. Jobs that
 are throttled in place of such caps are shed on top of them. Most sites give that back in seconds,
-but under a minute's limit it is a fall beyond the drop.
+but under a minute's limit it is a fall beyond the drop. The same goes for a throttle's first check.
 """
 
 from dataclasses import replace
@@ -13,7 +13,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Mask, select
 from wattlease.control.limits import Limit, quick_s
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.leases import STUCK
+from wattlease.model.leases import BLIND, NO_THROTTLE, OVER_THROTTLE, STUCK
 
 UNDER_WAY = 0.25
 """A cap is taken to work once its reading has come this share of the way down to it."""
@@ -22,15 +22,17 @@ UNDER_WAY = 0.25
 def with_slow_caps_working(view: SiteSnapshot, limits: list[Limit]) -> SiteSnapshot:
     """The view to plan from, while other orders could still land in time after a failover."""
     site = view.inventory.site
-    if not (limits and _are_awaited(view)):
+    if not (limits and ramp_limit.has_minute_limit(site)):
         return view
-    awaited = _under_way(view)
-    latest = view.now + _fallback_s(view) + site.timing.failover_s
+    latest, in_time = view.now + _fallback_s(view) + site.timing.failover_s, view.controlled
     for limit in limits:
-        awaited &= ~view.inventory.within(limit.scope) | (latest < limit.due)
-    if not awaited.any():
+        in_time = in_time & (~view.inventory.within(limit.scope) | (latest < limit.due))
+    caps, throttles = _under_way(view) & in_time & _are_awaited(view), _retried(view) & in_time
+    if not (caps | throttles).any():
         return view
-    draws = view.draws.with_capless(view.draws.capless & ~awaited)
+    left = np.maximum(view.inventory.throttle_left, view.allocations.unsliced_share)
+    left, capless = select(throttles, left, view.draws.left), view.draws.capless & ~caps
+    draws = replace(view.draws, left=left, capless=capless)
     return replace(view, draws=draws, envelope=replace(view.envelope, draws=draws))
 
 
@@ -54,6 +56,13 @@ def _fallback_s(view: SiteSnapshot) -> Floats:
     caps_s = quick_s(timing, view.ratings)
     throttle_s = timing.reach_s + view.ratings.pause_settle_s + view.draws.lag_s
     return select(view.throttles, np.minimum(throttle_s, caps_s), caps_s)
+
+
+def _retried(view: SiteSnapshot) -> Mask:
+    """The throttles that have failed only their first check, as all do behind a slow meter."""
+    again_s = 2 * view.ratings.throttle_check_s + view.inventory.site.timing.renew_s
+    failed: Mask = view.flags & (OVER_THROTTLE | NO_THROTTLE | BLIND) == OVER_THROTTLE
+    return failed & (view.now < view.changed_at + again_s)
 
 
 def _under_way(view: SiteSnapshot) -> Mask:
