@@ -11,6 +11,8 @@ from tests.control.ramp.sites import (
     steepest_after_w,
     throttled_servers,
 )
+from wattlease.control.bounds.bound import FaultBudget, bound
+from wattlease.control.bounds.leaderless import LowestCaps
 from wattlease.control.power.ladder import Ladder
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model import api
@@ -80,9 +82,12 @@ def test_the_relays_keep_such_a_booking_with_no_leader(ending):
 def test_the_relays_keep_the_whole_offer_of_the_last_hall():
     live = site_of_gangs(pairs=96, lone=0, halls=4)
     ladder, cache = Ladder(live.snapshot()), live.agenda().floor_cache
+    assert ladder.rungs[:, 0].all()
+    capped = bound(view := cache.snapshot, LowestCaps(), view.now + 10, FaultBudget.WHOLE)
     for hall in range(4):
-        curve = ladder.from_caps(hall, 10)
-        assert curve.from_w - curve.mean_w.max() <= cache.floor(hall, True, 10).power_w
+        # A ladder counts on no lapse, and on no throttle to narrow a failed cap. So it errs deep.
+        curve, covers_w = ladder.from_caps(hall, 10), capped[hall].mean_w - capped[hall].levels_w
+        assert curve.from_w - curve.mean_w.max() <= cache.floor(hall, True, 10).power_w + covers_w
     assert_relays_keep(live, live.take_offer("e", 10, notice_s=10, hold_s=10, hall="3"))
 
 

@@ -185,9 +185,8 @@ def test_a_type_with_no_throttle_is_offered_for_its_caps_only_and_the_offer_is_k
     kinds = (replace(GPU, true_throttle=False),)
     live = throttled_site(20, ramp_w=50_000, server_types=kinds)
     capped = LiveSite(jobs=(JobGroup("work", 20, pausable=False),))
-    capped_mw = capped.event("e", deadline_s, drop_mw=99).feasible_mw
-    event = live.take_offer("e", deadline_s)
-    assert 0 < event.request.drop_mw == pytest.approx(capped_mw, rel=0.05)
+    event, by_caps = (each.take_offer("e", deadline_s) for each in (live, capped))
+    assert 20 * GPU.min_cap_w / 1e6 < event.target_mw == pytest.approx(by_caps.target_mw, rel=0.002)
     live.assert_kept(event)
     assert not any(sample.paused_servers for sample in live.cluster.samples)
 
