@@ -156,7 +156,8 @@ def test_an_outsider_can_check_the_baseline_of_a_hall_that_jobs_left_first():
     trace = report(run).trace
     (period,), (moved,) = trace.baseline_periods, trace.departures
     times_s = [record_s(run, at) for at in (period.since, period.until)]
-    assert times_s == pytest.approx([-1, 9], abs=0.3)  # Readings are a second old.
+    # Readings are a second old, and a site at rest is sampled once a second.
+    assert 8 <= times_s[1] <= 9.3 and times_s[1] - times_s[0] == pytest.approx(10, abs=0.01)
     assert trace.event.baseline_mw == pytest.approx(mean_mw(run, *times_s, hall=0), rel=0.01)
     assert (trace.site, moved.why, moved.jobs) == (
         "by-hand",
