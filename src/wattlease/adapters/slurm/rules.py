@@ -1,9 +1,8 @@
 """The site file's `[slurm]` table: a job's weight and workload, and how it may be paused."""
 
-import re
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from functools import lru_cache
+from itertools import product
 from math import inf
 from typing import Annotated, NamedTuple, cast
 
@@ -19,6 +18,7 @@ from wattlease.adapters.common.rules import (
     highest_floor,
     within_bounds,
 )
+from wattlease.adapters.slurm.comments import COMMENT, Wishes, read_comment
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
@@ -27,7 +27,6 @@ from wattlease.model.lever import LEAST_RUN
 from wattlease.model.site import Site
 from wattlease.runner.slurm import PREFIX
 
-_COMMENT = re.compile(r"(?:^|\s)wattlease:(\S*)")
 KEPT_RULES = 4096
 """Each pass asks for every job's rule several times, and most jobs have one of a few."""
 
@@ -67,15 +66,11 @@ def slurm_settings(site: Site) -> SlurmSettings:
     return settings
 
 
-def read_comment(comment: str) -> Rule:
-    """From a word such as `wattlease:pause=freeze,weight=2`. Raises `ValueError`."""
-    found = _COMMENT.search(comment)
-    pairs = [pair.partition("=") for pair in found[1].split(",")] if found else []
-    return msgspec.convert({name: value for name, _, value in pairs}, Rule, strict=False)
-
-
-def _in_each_partition(job: QueueEntry) -> list[QueueEntry]:
-    return [msgspec.structs.replace(job, partitions=(name,)) for name in job.partitions]
+def ways_to_start(job: QueueEntry) -> list[QueueEntry]:
+    """The job in each of its partitions, under each of its QOS."""
+    partitions: list[tuple[str, ...]] = [(name,) for name in job.partitions]
+    ways = product(partitions or [()], job.each_qos)
+    return [msgspec.structs.replace(job, partitions=where, qos=qos) for where, qos in ways]
 
 
 class JobRules:
@@ -110,14 +105,14 @@ class JobRules:
         return self.rule(job).pause or DEFAULT_PAUSE
 
     def surest_pause(self, job: QueueEntry) -> ExternalPause:
-        """What it will allow at least, in whichever of its partitions it starts."""
+        """What it will allow at least, however it starts."""
         if job.het_id:  # Another component may forbid slices, or have this one sliced with it.
             return "never"
-        return "slice" if all(map(self._takes_slices, _in_each_partition(job))) else "never"
+        return "slice" if all(map(self._takes_slices, ways_to_start(job))) else "never"
 
     def surest_speed(self, job: QueueEntry) -> float | None:
-        """The highest `least_speed` that it may have, in whichever of its partitions it starts."""
-        return highest_floor(self.rule(each).least_speed for each in _in_each_partition(job))
+        """The highest `least_speed` that it may have, however it starts."""
+        return highest_floor(self.rule(each).least_speed for each in ways_to_start(job))
 
     def granted(self, job: QueueEntry, pause: ExternalPause) -> None:
         self._counted[job.handle] = Pausing(pause)
@@ -152,12 +147,8 @@ class JobRules:
         return self.pause(job) != "never" and (self.rule(job).least_run or 0) <= LEAST_RUN
 
     def complaint(self, job: QueueEntry) -> str | None:
-        """Why the job's comment is ignored."""
-        try:
-            self._comment(job.comment)
-        except ValueError as error:
-            return str(error)
-        return None
+        """What is left out of the job's comment, and why."""
+        return "; ".join(self._comment(job.comment).mistakes) or None
 
     def rule(self, job: QueueEntry) -> Rule:
         rule, counted = self._own_rule(job), self._counted.get(job.handle)
@@ -170,7 +161,7 @@ class JobRules:
         return msgspec.structs.replace(rule, **counted._asdict())
 
     def _own_rule(self, job: QueueEntry) -> Rule:
-        found = _COMMENT.search(job.comment)
+        found = COMMENT.search(job.comment)
         return self._kept_rule(job.partitions[:1], job.qos, found[0] if found else "")
 
     def _rule_of(self, partitions: tuple[str, ...], qos: str, comment: str) -> Rule:
@@ -180,13 +171,11 @@ class JobRules:
             rule = rule.under(settings.partitions.get(partition, Rule()))
         rule = rule.under(settings.qos.get(qos, Rule()))
         deepest = rule.least_run  # `KillWait` leaves a job its time to save in no deeper slices.
-        with suppress(ValueError):
-            rule = rule.under_owners(self._comment(comment), settings.max_comment_weight)
+        rule = rule.under_owners(self._comment(comment).rule, settings.max_comment_weight)
         if (rule.least_run or LEAST_RUN) < (deepest or LEAST_RUN):
             rule = msgspec.structs.replace(rule, least_run=deepest)
         # Slurm may tell any job to end, and a frozen one could not save before it was killed.
         return rule.under(Rule(pause="slice")) if rule.pause == "freeze" else rule
 
-    def _comment(self, comment: str) -> Rule:
-        rule = read_comment(comment) if self._settings.comments else Rule()
-        return rule.checked(self._site)
+    def _comment(self, comment: str) -> Wishes:
+        return read_comment(comment if self._settings.comments else "", self._site)

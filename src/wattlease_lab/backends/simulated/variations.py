@@ -29,6 +29,8 @@ from wattlease_lab.scenario.schema import (
     ScenarioEvent,
 )
 
+SLOW_SWING = "phased"
+"""The workload that `slow_swing` adds."""
 DAY_S = 86_400
 TOO_MUCH = 0.99
 """A share of the load that no site can drop, so that the request is answered with an offer."""
@@ -121,10 +123,10 @@ def quick_meters(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def unmodified(rng: Random, plan: SimPlan) -> SimPlan:
-    """Jobs on default settings, which time out if frozen. Some sites may slice their gangs."""
+    """Jobs on default settings, which time out if frozen. Some sites get a higher ramp limit."""
     scenario = troubles.with_default_jobs(rng, plan.scenario)
     gang = 0 if "tight_ramp" in plan.kinds else rng.choice((0, 1, 2, 4))
-    return replace(plan, scenario=troubles.with_sliced_gangs(scenario, gang))
+    return replace(plan, scenario=troubles.with_room_for_gangs(scenario, gang))
 
 
 def uniform(rng: Random, plan: SimPlan) -> SimPlan:
@@ -184,7 +186,7 @@ def slow_swing(rng: Random, plan: SimPlan) -> SimPlan:
     scenario, kind = plan.scenario, plan.scenario.server_types[0]
     swing, period_s = rng.uniform(0.15, 0.4), rng.uniform(40, 150)
     busy_w = rng.uniform(1.2 * kind.idle_w / (1 - swing), kind.peak_w / (1 + swing))
-    phased = JobProfile("phased", kind.name, busy_w, 0.5, swing, period_s)
+    phased = JobProfile(SLOW_SWING, kind.name, busy_w, 0.5, swing, period_s)
     nodes = max(1, kind.count // scenario.site.halls // 2)
     weight, pausable = rng.choice((1, 50)), rng.random() < 0.5
     gang = JobGroup(phased.name, 1, nodes, weight, pausable, checkpoint_gb=5 * nodes)
@@ -365,7 +367,7 @@ def told_programs(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def mass_cancel(rng: Random, plan: SimPlan) -> SimPlan:
-    """Many jobs are cancelled at once in a deep event, which leaves gaps in any slices."""
+    """Many jobs are cancelled at once in a deep event, while they are throttled."""
     event = plan.scenario.events[0]
     if "unmodified" not in plan.kinds or event.notice_s >= DAY_S:
         return plan
@@ -390,7 +392,7 @@ def spread_jobs(rng: Random, plan: SimPlan) -> SimPlan:
 
 
 def shared_servers(rng: Random, plan: SimPlan) -> SimPlan:
-    """Sliced jobs are another scheduler's, and share servers with tenants that come and go."""
+    """Default jobs are another scheduler's, and share servers with tenants that come and go."""
 
     def shared(job: JobGroup) -> JobGroup:
         lasts = job.arrive_s is None and job.work_s is None
