@@ -76,7 +76,8 @@ def test_a_type_whose_servers_are_all_shared_is_timed_on_them_and_again_in_time(
 def test_tenants_that_are_left_alone_do_not_make_a_types_throttle_look_weak():
     shared = JobGroup("work", 18, pause="default", unsliced_share=0.25)
     live = LiveSite(SERVERS, jobs=(shared, JobGroup("work", 6, pause="default", weight=9)))
-    for job in live.cluster.genesis.running[:18]:
-        live.ask(amendment(live, job.id, left_alone=("service",)))
+    for job in live.cluster.genesis.running:
+        if live.ask(api.GetJob(job.id)).spec.tenants:
+            live.ask(amendment(live, job.id, left_alone=("service",)))
     live.assert_kept(live.take_offer("all", 5, hold_s=10))
     assert live.status().throttles[0].left == 0

@@ -9,7 +9,6 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Mask
 from wattlease.control.decisions import Decisions
-from wattlease.control.frozen import alias
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -26,19 +25,6 @@ MOST_LEFT = 0.4
 """A throttle that leaves more is not used, since agents would report it as failed."""
 
 _RESULT = "throttle_s", "throttle_left"
-
-
-def with_throttles(inventory: Inventory, logged: dict[str, ThrottleSpeed]) -> Inventory:
-    """A copy with these findings."""
-    rated, rated_s = alias(inventory), inventory.site.ratings.pause_settle_s
-    found = [logged.get(kind.name) for kind in inventory.site.server_types]
-    lags_s = [max(x.settle_s - rated_s, 0.0) if x and x.left < 1 else 0.0 for x in found]
-    left = [x.left if x else 1.0 for x in found]
-    rated.throttle_lag_s = np.array(lags_s, np.float32)[inventory.type]
-    rated.throttle_left = np.array(left, np.float32)[inventory.type]
-    rated.untried = np.array([x is None for x in found])[inventory.type]
-    rated.lags_s = [*filter(None, lags_s)]
-    return rated
 
 
 class ThrottleSpeeds:
@@ -80,7 +66,7 @@ class ThrottleSpeeds:
         """A copy with the logged findings. Each new one makes another copy."""
         logged = self._ledger.state.throttles
         if self._rated_on != (inventory, logged):
-            self._rated = with_throttles(inventory, logged)
+            self._rated = inventory.with_throttles(logged)
             self._rated_on = inventory, dict(logged)
         return self._rated
 

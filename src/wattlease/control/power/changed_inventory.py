@@ -8,7 +8,6 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Ints
 from wattlease.control.limits import Limit
-from wattlease.control.metering.throttle_speeds import with_throttles
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.bands import Band
@@ -69,7 +68,7 @@ def _snapshot(allocations: Allocations, seen: SiteSnapshot, clock: CalendarClock
     observer = Observer(allocations, changed, grants, clock)
     # The change voids the findings if it is of the meters' lag, which was taken off each.
     stand = inventory.site.ratings.meter_lag_s == seen.inventory.site.ratings.meter_lag_s
-    rated = with_throttles(inventory, allocations.ledger.state.throttles if stand else {})
+    rated = inventory.with_throttles(allocations.ledger.state.throttles if stand else {})
     measured = rated, seen.overhead_w, seen.meter_fault, seen.stray_step_w
     snapshot = observer.observe(now, Measurements(*measured, _smoothed(seen, inventory.site)))
     return replace(snapshot, ends_at=np.where(kept, seen.ends_at[was_at], snapshot.ends_at))

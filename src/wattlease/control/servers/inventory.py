@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
+from wattlease.control.frozen import alias
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
+from wattlease.ledger.speeds import ThrottleSpeed
 from wattlease.model.api import EventRequest, GetOffer
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
@@ -94,6 +96,18 @@ class Inventory:
         """How long the slowest throttle takes, of those that take no longer than this."""
         rated_s = min(self.ratings.pause_settle_s, within_s)
         return max([rated_s, *(rated_s + x for x in self.lags_s if rated_s + x <= within_s)])
+
+    def with_throttles(self, logged: dict[str, ThrottleSpeed]) -> "Inventory":
+        """A copy with these findings."""
+        rated, rated_s = alias(self), self.site.ratings.pause_settle_s
+        found = [logged.get(kind.name) for kind in self.site.server_types]
+        lags_s = [max(x.settle_s - rated_s, 0.0) if x and x.left < 1 else 0.0 for x in found]
+        left = [x.left if x else 1.0 for x in found]
+        rated.throttle_lag_s = np.array(lags_s, np.float32)[self.type]
+        rated.throttle_left = np.array(left, np.float32)[self.type]
+        rated.untried = np.array([x is None for x in found])[self.type]
+        rated.lags_s = [*filter(None, lags_s)]
+        return rated
 
     def with_throttles_as_rated(self) -> "Inventory":
         """As if each type that has yet to be tried had been seen to do what the site file says."""
