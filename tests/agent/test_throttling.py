@@ -235,8 +235,8 @@ def test_a_dip_goes_as_deep_as_the_site_allows_and_returns_evenly(dip_factor, de
     shares = bench.shares(began + RATED.pause_settle_s)
     assert shares[0] == shares[29] == min(shares) == approx(deepest)
     assert all(later >= share - 1e-9 for share, later in pairwise(shares))
-    assert steepest(shares, 20) <= (0.25 - deepest) / lever.DIP_RETURN_S + 1e-6
-    assert shares[round((DIP_S + 1) * 100) + 1] == shares[-1] == approx(0.25)
+    assert steepest(shares) <= (0.25 - deepest) / lever.DIP_RETURN_S + 1e-6
+    assert shares[round(DIP_S * 100)] == shares[-1] == approx(0.25)
     assert mean(shares) >= 0.2
     assert {report.cap_w for report in reports} == {175}
     assert changes(reports, TROUBLE) == [False]
@@ -286,7 +286,7 @@ def test_an_agent_that_was_stalled_in_a_dip_does_not_leap_out_of_it():
     began = bench.order(175)
     bench.now += 3
     bench.hold(6)
-    assert steepest(bench.shares(began), 20) <= 2 * 0.15 / lever.DIP_RETURN_S
+    assert steepest(bench.shares(began), 20) <= 0.15 / lever.DIP_RETURN_S / 2 + 1e-6
     assert bench.machine.share == approx(0.25)
 
 
@@ -421,7 +421,7 @@ def test_a_new_agent_ends_the_dip_of_the_last():
     bench = LeverBench(after=first)
     assert (bench.reports[0].cap_w, bench.reports[0].flags & DIPPING) == (175, DIPPING)
     bench.wait(DIP_S + 1)
-    assert steepest(bench.shares(first.now), 20) <= 0.15 / lever.DIP_RETURN_S + 1e-6
+    assert steepest(bench.shares(first.now)) <= 0.15 / lever.DIP_RETURN_S + 1e-6
     assert bench.machine.share == approx(0.25)
 
 

@@ -20,8 +20,8 @@ REASSERT_S = 30.0
 STEP_S = lever.SLOPE_S / lever.SLOPE_STEPS
 LATE_SLOPE_S = 0.3
 """A slope ends this long after its time, wherever it has got to. The ramp has no room later."""
-LONGEST_TICK_S = 1.0
-"""A return from a dip never makes up for more time than this in one step."""
+DIP_STEP_S = 0.5
+"""A dip returns in steps of this time, so that no second has more than its own share of them."""
 
 
 class Throttler:
@@ -88,7 +88,7 @@ class Throttler:
 
     @property
     def wake_at(self) -> LeaseTime:
-        step_at = self._stepped_at + STEP_S if self._slope_ends_at > -inf else inf
+        step_at = self._stepped_at + self._step_s if self._asked < self._goal else inf
         return min(step_at, self._repeat_at, self.timer.read_at)
 
     def rate(self, kind: ServerType, ratings: Ratings, dip_factor: float) -> None:
@@ -190,6 +190,10 @@ class Throttler:
     def _is_dipping(self) -> bool:
         return self._asked < self._goal and self._slope_ends_at == -inf
 
+    @property
+    def _step_s(self) -> float:
+        return DIP_STEP_S if self._slope_ends_at == -inf else STEP_S
+
     def _share_of(self, level_w: float) -> float:
         kind = self._kind
         return (level_w - kind.idle_w) / (kind.min_cap_w - kind.idle_w) if level_w else 1.0
@@ -223,16 +227,10 @@ class Throttler:
 
     def _step(self, now: LeaseTime) -> None:
         """A late tick takes no larger step, since the ramp has room only for even ones."""
-        if self._slope_ends_at == -inf:
-            if now <= self._stepped_at:
-                return
-            elapsed_s, self._stepped_at = min(now - self._stepped_at, LONGEST_TICK_S), now
-        elif now >= self._stepped_at + STEP_S - 1e-6:
-            elapsed_s = STEP_S
-            self._stepped_at = max(self._stepped_at + STEP_S, now - STEP_S / 2)
-        else:
+        if now < self._stepped_at + (step_s := self._step_s) - 1e-6:
             return
-        share = self._asked + self._pace * elapsed_s
+        self._stepped_at = max(self._stepped_at + step_s, now - step_s / 2)
+        share = self._asked + self._pace * step_s
         self._command(self._goal if share > self._goal - 1e-6 else share)
         if self._asked == self._goal or self._slope_ends_at > -inf:
             # No meter can tell an ignored loosening from a job that wants no more.
