@@ -14,7 +14,7 @@ from tests.audit.faults import AILMENTS
 SELF_CAP_S = 9.25
 RETRY_S = 2.5
 MAY = {
-    "read": {"status", "show", "job show", "ready"},
+    "read": {"status", "show", "job show", "ready", "throttled"},
     "grid": {"status", "show", "submit", "cancel"},
     "stranger": set(),
 }
