@@ -2,7 +2,7 @@
 
 **Problem.** The ledger has one job for each server. The Slurm adapter therefore registered each connected set of jobs as one, and sliced it only if it had at most 20 jobs, none said `never`,
 and it fitted the ramp. A gang of 64 with three small jobs on each node fails the first test. [An earlier design](shared-nodes.md) registered parts of four servers again at each change, and offered 97% of
-what unshared nodes did. That no longer works: [every job's stop is now measured](../docs/stops.md), by pausing its whole unit for 5 s. With half-hour jobs, that gang changes every 9 s.
+what unshared nodes did. That no longer works: every job's stop is now measured of 0.6.0, by pausing its whole unit for 5 s. With half-hour jobs, that gang changes every 9 s.
 
 | option | |
 | --- | --- |

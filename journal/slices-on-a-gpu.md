@@ -1,7 +1,7 @@
 # Slices on a real GPU
 
 **Problem.** We measure each job's stop, and trust no rating, because work that is queued on a GPU should outlast a stop. `bench/gpu_slices.py` checks that on real programs, with the agent's own measurement beside it.
-[The manual](../docs/stops.md#on-a-real-gpu) has the watts from its first run: `42306810` on an H200, with driver 580.178, PyTorch 2.11 and JAX 0.11. We only read the GPU's power, and set no limit.
+The manual of 0.6.0 has the watts from its first run: `42306810` on an H200, with driver 580.178, PyTorch 2.11 and JAX 0.11. We only read the GPU's power, and set no limit.
 
 | program | lag, from six stops | the agent's four measurements of lag | and of overrun |
 | --- | --- | --- | --- |

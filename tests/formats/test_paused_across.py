@@ -23,7 +23,6 @@ from tests.runner.harness import advances, eventually, pause, scan, snapshot, st
 from tests.runner.slices import slicers, workers
 from tests.runner.test_diskless_pauses import failing
 from wattlease.model.jobs import JobSpec
-from wattlease.model.slices import Pattern
 from wattlease.runner import procfs
 from wattlease.runner.groups import Cgroup
 from wattlease.runner.runner import ProcessRunner
@@ -46,7 +45,7 @@ class Server:
         commit = {4: RELEASE_0_4, 5: RELEASE_0_5, 6: RELEASE_0_6}[in_use]
         self.yard, self.how, self.release = yard, how, Install(folder).put_commit(commit)
         self.places = yard.folder / "a", yard.folder / "launched"
-        pattern = Pattern(1.0, 0.4, 0.3) if how == "slice" else None
+        pattern = (1.0, 0.4, 0.3) if how == "slice" else None
         self.start = replace(yard.start(yard.stepper(pause=how)), pattern=pattern, unused=in_use)
 
     def old(self, code):

@@ -74,7 +74,8 @@ class Forecaster:
                 since, _ids(heads[parked], live), _ids(heads[moved], live)
             )
         view.jobs_paused = int(((speed == 0) & ~parked).sum())
-        sliced = plan.paused & (speed > 0) & ~moved
+        sliced = units.tally(plan.cap_w < snapshot.inventory.knee_w - 0.5) > 0
+        sliced &= (speed > 0) & ~moved
         view.jobs_sliced = int(sliced.sum())
         view.jobs_capped = int(((speed > 0) & (speed < 1) & ~sliced).sum())
         view.work_lost = float((units.value * (1 - speed)).sum() / max(units.value.sum(), 1e-9))

@@ -5,7 +5,6 @@ from typing import Protocol
 from msgspec import Struct
 
 from wattlease.model.jobs import Rehearsal, Shard, ShardKey, StopReason, Tenants
-from wattlease.model.slices import Pattern
 from wattlease.model.tasks import Start
 
 
@@ -89,8 +88,6 @@ class Rank(Struct, gc=False):
     """Seconds of work done since the job first began; negative if the job does not say."""
     exit_code: int | None
     """Set once every process has ended by itself."""
-    pattern: Pattern | None = None
-    """For a sliced job: what it does while `paused`. Its slices do not change that flag."""
     cause: str = ""
     """What is known of why it failed."""
     ran: bool = True
@@ -100,13 +97,6 @@ class Rank(Struct, gc=False):
     rehearsal: Rehearsal = "due"
     hopeless: bool = False
     """It has failed, and would on any server."""
-
-    shift_s: float = 0.0
-    """By how much the phase of `pattern` has been shifted."""
-    former_shift_s: float = 0.0
-    former_for_s: float = 0.0
-    """For how much longer it also runs in the slices that it had before the last shift."""
-
     unmovable: str = ""
     """Why no promise may rest on stopping it at a checkpoint just now."""
     went_back: str = ""
