@@ -809,8 +809,10 @@ def test_an_event_slices_jobs_and_holds_the_queue_through_a_failover(yard, tmp_p
         while time.monotonic() < ends_at - 10:
             assert [slurm.show(job, "JobState") for job in queued] == ["PENDING"] * 3
             time.sleep(1)
-        for job, count in zip(cheap, before, strict=True):
-            assert (slurm.output(job).count("count") - count) * 0.1 < (time.monotonic() - began) / 2
+        done = (slurm.output(job).count("count") - x for job, x in zip(cheap, before, strict=True))
+        speeds = sorted(0.1 * each / (time.monotonic() - began) for each in done)
+        # The event needs two servers and a half, so one job is throttled only part of the way.
+        assert speeds[1] < 0.5 and speeds[2] < 0.8
         assert box.client.jobs().total == 5 and not box.client.status().scheduler_silent
 
         slurm.wait_for("COMPLETED", *queued, timeout_s=120)
