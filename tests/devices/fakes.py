@@ -17,6 +17,10 @@ from wattlease.devices.factory import Drivers
 NO_BUS = Path(os.devnull)
 WRAP_UJ = 262_143_328_850
 
+# The oldest library that is supported lacks these names.
+SMOOTHING_ENABLED = getattr(pynvml, "NVML_FI_PWR_SMOOTHING_ENABLED", 251)
+SMOOTHING_FLOOR = getattr(pynvml, "NVML_FI_PWR_SMOOTHING_APPLIED_TMP_FLOOR", 255)
+
 
 class FakeClock:
     def __init__(self):
@@ -218,8 +222,8 @@ class FakeNvml:
         board, values = self._board(handle), []
         known = {pynvml.NVML_FI_DEV_POWER_INSTANT: int(board.draw_w * 1000)} if self.instant else {}
         if board.floor_w is not None:
-            known[pynvml.NVML_FI_PWR_SMOOTHING_ENABLED] = int(board.floor_w > 0)
-            known[pynvml.NVML_FI_PWR_SMOOTHING_APPLIED_TMP_FLOOR] = board.floor_w or 630
+            known[SMOOTHING_ENABLED] = int(board.floor_w > 0)
+            known[SMOOTHING_FLOOR] = board.floor_w or 630
         for field in fields:
             values.append(value := pynvml.c_nvmlFieldValue_t())
             if field in known:

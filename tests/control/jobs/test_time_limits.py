@@ -50,6 +50,8 @@ def test_a_job_that_an_event_holds_back_just_before_its_limit_still_finishes(ups
 @pytest.mark.parametrize("upset", ["nothing", "a failover", "a site change"])
 def test_an_endless_job_is_stopped_soon_after_its_limit_whoever_leads(upset):
     live = LiveSite(4, jobs=NO_JOBS, changeable=True)
+    live.submit("probed", work_s=25)  # The time that probes take from a job is given back.
+    live.wait(45)
     live.submit("job", time_limit_s=100)
     began = live.world.now
     live.wait(70)

@@ -74,7 +74,7 @@ class ThrottleSpeeds:
         count = len(left)
         kept = count - ceil(OUTLIERS * count) * (count >= 3)
         mean = float(np.sort(left)[:kept].mean())
-        mean = 1.0 if mean > MOST_LEFT else round(mean, 3) * (mean > NOISE)
+        mean = 1.0 if mean > MOST_LEFT else round(mean, 3) if mean > NOISE else 0.0
         usual_s = round(float(np.sort(settle_s)[int(0.75 * (kept - 1))]), 2)
         was = self._found.get(self._names[kind])
         same = was and abs(mean - was.left) <= NOISE and abs(usual_s - was.settle_s) <= LAG_NOISE_S
