@@ -22,7 +22,6 @@ GREEDY = [
     {"pause": "never"},
     {"full_speed": True},
     {"least_run": 1.0},
-    {"longest_stall_s": 0.1},
     {"pause": "step", "pause_s": 3600.0},
 ]
 
