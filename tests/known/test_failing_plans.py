@@ -20,15 +20,7 @@ from wattlease_lab.backends.simulated.run import Run
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
     "large-519851903": {"ramp book"},
-    "minute-ramps-536107899": {"minute ramp", "offer"},
-    "minute-ramps-61000215-seed-26": {"minute ramp"},
-    "mixed-134276663": {"ramp book"},
     "mixed-134276699": {"target"},
-    "mixed-381476757": {"target"},
-    "mixed-381477008": {"reads"},
-    "mixed-491636160": {"ramp book"},
-    "new-terms-249064350": {"load"},
-    "plain-491636124": {"target"},
     "slow-rounds-491636263": {"load"},
 }
 """The rules that each is known to break. To break any other is a new bug."""

@@ -28,7 +28,6 @@ def test_a_reserve_is_whole_while_it_recovers():
     assert_delivers(live, "r")
 
 
-@known("a reserve that follows the frequency holds nothing back")
 def test_one_that_follows_the_frequency_leaves_another_whole_while_it_recovers():
     with setting_up():
         live = beside_another(GRID, trigger_hz=49.8, full_hz=49.5)
@@ -37,7 +36,6 @@ def test_one_that_follows_the_frequency_leaves_another_whole_while_it_recovers()
     assert_delivers(live, "other")
 
 
-@known("the reach is measured every five minutes")
 def test_a_reserve_is_in_time_though_the_relays_have_slowed():
     live = LiveSite()
     with setting_up():

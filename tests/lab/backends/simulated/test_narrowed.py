@@ -79,8 +79,9 @@ def test_a_stuck_server_that_runs_on_with_no_lease_is_caught(monkeypatch):
             SimPlan(site(10, physics=PhysicsSettings(cap_stuck_share=0.2), faults=(lost,)), "wild")
         )
     )
-    pause = WatchedServer.pause
+    pause, slow = WatchedServer.pause, WatchedServer.set_share
     monkeypatch.setattr(WatchedServer, "pause", lambda self: run.world.zero or pause(self))
+    monkeypatch.setattr(WatchedServer, "set_share", lambda self, q: run.world.zero or slow(self, q))
     assert any("cannot cap" in each.message for each in run.play().violations)
 
 

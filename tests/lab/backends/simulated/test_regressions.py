@@ -80,8 +80,11 @@ def test_a_bridge_is_not_resumed_while_its_caps_are_still_falling(settle_s, busy
 @seeds
 @pytest.mark.parametrize("deadline_s", [1.8, 2])
 def test_a_successor_counts_on_what_was_already_shed(deadline_s, seed):
-    """The leader is lost as it writes its acceptance, and a pause takes longer than is left."""
-    physics = PhysicsSettings(pause_settle_s=1.5)
+    """The leader is lost as it writes its acceptance, and a throttle takes longer than is left.
+
+    No throttle is ignored here: with no time for a retry, the cover would refuse even the first.
+    """
+    physics = PhysicsSettings(pause_settle_s=1.5, throttle_fail_rate=0)
     scenario = site(20, seed, physics=physics, events=(drop(0.08, deadline_s),))
     run, lost = Run(finish(SimPlan(scenario, "budget"))), []
     network = run.cluster.network

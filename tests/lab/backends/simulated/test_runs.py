@@ -26,8 +26,8 @@ SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = [pytest.param(1, marks=pytest.mark.main_job), 2, 3]
 FRESH_SEEDS = range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8)
 MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in (*range(4, 301), *FRESH_SEEDS)]
-UNCLAIMED_RISES = 56, 101, 228
-"""Their hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
+UNCLAIMED_RISES = (228,)
+"""Its hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
 
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])
