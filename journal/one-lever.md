@@ -56,7 +56,7 @@ A freeze always comes with a throttle of a tenth, and a promise counts only that
 
 A type's throttle counts only once agents have timed it by their own meters, on six servers. They time every deep throttle, so each event measures it again, and the leader probes every 30 minutes. Nothing is measured for each job, so a new job counts from its start. A slow throttle counts with its measured lag, and a weak one with what it left.
 
-A gang on servers whose throttle pulses is never probed, since with no event no job may be stopped. A type that runs only such gangs stays untried, and gives only its caps.
+A job that would get quick slices is not probed, since with no event no job may be stopped. A type that runs only such jobs stays untried, and gives only its caps, unless the site sets `probe_by_slices`.
 
 ## Rises along slopes
 

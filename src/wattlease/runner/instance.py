@@ -91,7 +91,7 @@ class Instance:
     def _throttle_stops(self) -> bool:
         if self._slices is None or self._slices.probe_by_slices:
             return False
-        return not (self.record.cpu_cgroup or exists(self._slicing.by_quota))
+        return self._slices.gang or not (self.record.cpu_cgroup or exists(self._slicing.by_quota))
 
     def _is_frozen(self) -> bool:
         return self.record.pause == "freeze" and self.folder.paused.exists()

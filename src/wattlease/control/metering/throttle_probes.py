@@ -75,8 +75,7 @@ class ThrottleProber:
         falls_w = units.sum(np.maximum(draw_w - view.draws.floor_w, 0))
         soon = wanted[types] & (units.tally(~telling) == 0) & (falls_w <= spare_w)
         soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
-        # With no event no job is ever stopped, as a gang would be by a throttle that pulses.
-        soon &= (units.size == 1) | (view.flags[units.heads] & leases.PULSES == 0)
+        # With no event no job is ever stopped, unless the site allows that.
         soon &= units.tally(view.flags & leases.STOPS != 0) == 0
         # Tenants that are left alone make a throttle look weak, so their servers are a last resort.
         unslowed = view.allocations.unsliced_share[units.heads]

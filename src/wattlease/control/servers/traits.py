@@ -53,6 +53,10 @@ def _least_step_w(parts: Iterable[JobSpec], site: Site) -> float:
 
 
 def is_too_large_to_pulse(parts: Iterable[JobSpec], site: Site) -> bool:
+    """One that may be frozen pulses only on its way down and back, so that size is enough."""
+    parts = list(parts)
+    if all(x.pause in ("freeze", "step") for x in parts) and not is_too_large_to_stop(parts, site):
+        return False
     whole = [part for part in parts if not part.tenants or part.tenants.in_gang]
     alone = sum(part.servers for part in whole) <= 1
     return not alone and _least_step_w(whole, site) > ramp_limit.largest_pulse_w(site)
