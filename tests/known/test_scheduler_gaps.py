@@ -52,7 +52,7 @@ def test_a_pod_of_another_namespace_takes_no_slices_that_a_promise_counts_on():
     world.add("large", "g1", 32)
     world.arm_reserve()
     before = world.sliced_share()
-    require(before > 0, "the node is not sliced")
+    require(before > 0, "the node is not throttled")
     world.add("outsider", "g1", 32, namespace="web")
     world.run(20)
     assert world.sliced_share() == before
