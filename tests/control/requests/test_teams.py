@@ -23,7 +23,6 @@ GREEDY = [
     {"full_speed": True},
     {"least_speed": 0.5},
     {"least_run": 1.0},
-    {"longest_stall_s": 0.1},
     {"pause": "step", "pause_s": 3600.0},
 ]
 
