@@ -5,7 +5,7 @@ from tests.control.live import LiveSite
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
     gentle_site,
-    on_first_pause,
+    on_first_throttle,
     silence_hall,
 )
 from tests.control.power.test_ramp import steepest_w
@@ -36,7 +36,7 @@ def test_a_request_that_is_refused_after_its_roll_call_falls_no_further_than_it_
     with setting_up():
         live = gentle_site(halls=2)
     before_mw = live.power_mw()
-    on_first_pause(live, lambda: silence_hall(live, "0"))
+    on_first_throttle(live, lambda: silence_hall(live, "0"))
     require(live.event("e", 1, drop_mw=0.07).result == "refused", "it was accepted")
     live.cluster.network.cut.clear()
     live.wait(15)

@@ -54,10 +54,8 @@ def least_share(spec: JobSpec) -> float:
     """The deepest throttle that a job allows, but for its `speed_floor`. 1 allows none."""
     if spec.pause == "never" or spec.full_speed:
         return 1.0
-    if spec.pause != "slice":
-        return LEAST_SHARE
     if spec.least_run is None:
-        return LEAST_RUN
+        return LEAST_RUN if spec.pause == "slice" else LEAST_SHARE
     return min(max(spec.least_run * STATED_MARGIN, LEAST_SHARE), 1.0)
 
 

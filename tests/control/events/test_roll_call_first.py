@@ -7,7 +7,7 @@ from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
     gentle_site,
     largest_change_mw,
-    on_first_pause,
+    on_first_throttle,
     silence_hall,
 )
 from wattlease.model import api
@@ -45,7 +45,7 @@ def test_no_order_waits_in_stalled_relays_or_follows_them_too_late(deadline_s, s
 def test_relays_that_are_too_slow_for_a_second_trip_get_no_orders():
     live = gentle_site()
     stall_relays(live, 0.52)
-    on_first_pause(live, lambda: stall_relays(live, 0.52))
+    on_first_throttle(live, lambda: stall_relays(live, 0.52))
     answer = live.event("e", 1, drop_mw=0.06)
     assert answer.result == "refused" and live.leader.server_table.run.all()
 
@@ -108,7 +108,7 @@ def test_an_offer_leaves_slow_relays_time_for_the_roll_call():
 def test_servers_that_are_lost_as_their_orders_leave_cost_a_fall_but_no_false_promise():
     """This is a stated limit. journal/roll-call-first.md shows that no program could avoid both."""
     live = gentle_site(halls=2)
-    on_first_pause(live, lambda: silence_hall(live, "0"))
+    on_first_throttle(live, lambda: silence_hall(live, "0"))
     assert live.event("e", 1, drop_mw=0.07).result == "refused"
     live.cluster.network.cut.clear()
     live.wait(15)

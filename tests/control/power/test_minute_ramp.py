@@ -290,19 +290,19 @@ def test_a_pause_makes_room_for_a_rise_only_once_it_has_landed():
     assert minute.room_w(0.0, view.now) == pytest.approx(room_w, abs=100)
 
 
-def on_first_pause(live, fault):
-    """Strike once the leader has ordered a pause, and before any server has heard of it."""
-    if live.leader.server_table.run.all():
-        live.world.after(2e-5, on_first_pause, live, fault)
+def on_first_throttle(live, fault):
+    """Strike once the leader has ordered a throttle, and before any server has heard of it."""
+    if not live.leader.server_table.throttled.any():
+        live.world.after(2e-5, on_first_throttle, live, fault)
     else:
         fault()
 
 
 def test_orders_that_nobody_answers_are_not_made_up_for_with_more():
     live = gentle_site()
-    on_first_pause(live, lambda: silence_hall(live, "0"))
+    on_first_throttle(live, lambda: silence_hall(live, "0"))
     live.send(api.SubmitEvent(api.EventRequest("e", 1.5, 30, drop_mw=0.006)))
     live.wait(0.3)
-    paused = (~live.leader.server_table.run).sum()
+    throttled = live.leader.server_table.throttled.sum()
     live.wait(3)
-    assert 1 < paused == (~live.leader.server_table.run).sum()
+    assert 1 < throttled == live.leader.server_table.throttled.sum()

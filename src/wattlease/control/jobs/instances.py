@@ -22,7 +22,7 @@ from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.control.servers.traits import is_too_large_to_pulse, may_stop
+from wattlease.control.servers.traits import is_too_large_to_pulse, may_freeze
 from wattlease.ledger.entries import JobStopped, JobStopping, RankFinished, ServersFreed
 from wattlease.ledger.records import JobRecord
 from wattlease.model.jobs import JobOwner
@@ -277,7 +277,7 @@ class InstanceReconciler:
         parts = self.allocations.parts_of(job.spec)
         start = Start(*place, rehearsal=job.rehearsal, secret=job.secret)
         start = replace(start, sliceable=not is_too_large_to_pulse(parts, site))
-        start = replace(start, stoppable=may_stop(parts, site), floor=speed_floor(job.spec, site))
+        start = replace(start, stoppable=may_freeze(parts, site), floor=speed_floor(job.spec, site))
         start = replace(start, owner=JobOwner(job.submitted_by, job.team))
         start = replace(start, done=rank in job.done_ranks)
         if (saved := job.checkpoint) is None:

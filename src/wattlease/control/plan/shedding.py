@@ -151,6 +151,8 @@ class Shed:
             self._lower_on_trust(levels, inside, able)
         else:
             self.floor(inside)
+            if levels.limit.promised:  # A throttle that was never tried may yet keep the promise.
+                self.try_throttles(inside & view.inventory.untried & view.may_throttle)
 
     def _lower_on_trust(self, levels: Levels, inside: Mask, able: Mask) -> None:
         """Cover the excess with caps that may land too late, and again with such throttles.

@@ -58,7 +58,7 @@ class Draws:
         """The throttle that an order asks for. It is 1 from the lowest cap on."""
         return between((cap_w - self.idle_w) / self._span_w, 0, 1)
 
-    def order_w(self, share: Floats | float) -> Floats:
+    def order_w(self, share: Floats) -> Floats:
         """The order that asks for this throttle."""
         return self.idle_w + share * self._span_w
 
@@ -124,7 +124,7 @@ class Draws:
 
     @derived
     def _frozen_share(self) -> Floats:
-        return self.share(np.ceil(self.order_w(LEAST_SHARE) - 0.01))
+        return self.share(self.floor_w)
 
     @derived
     def _span_w(self) -> Floats:

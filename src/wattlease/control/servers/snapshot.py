@@ -211,11 +211,15 @@ class SiteSnapshot:
         return select(self.throttles, self.draws.floor_w, self.least_cap_w)
 
     @derived
-    def throttles(self) -> Mask:
-        """Its job has been launched and allows a throttle, and its server has one that counts."""
-        able = (self.inventory.throttle_left < 1) & (self.flags & NO_THROTTLE == 0)
-        able &= self.phase >= Phase.RUNNING.value
+    def may_throttle(self) -> Mask:
+        """Its job has been launched and allows a throttle, and its server says that it has one."""
+        able = (self.flags & NO_THROTTLE == 0) & (self.phase >= Phase.RUNNING.value)
         return able & (self.draws.floor_w < self.draws.knee_w) & ~self.allocations.full_speed
+
+    @derived
+    def throttles(self) -> Mask:
+        """The same, and throttles of its type have been seen to work."""
+        return self.may_throttle & (self.inventory.throttle_left < 1)
 
     @derived
     def throttled(self) -> Mask:

@@ -55,7 +55,7 @@ def _least_step_w(parts: Iterable[JobSpec], site: Site) -> float:
 def is_too_large_to_pulse(parts: Iterable[JobSpec], site: Site) -> bool:
     """One that may be frozen pulses only on its way down and back, so that size is enough."""
     parts = list(parts)
-    if all(x.pause in ("freeze", "step") for x in parts) and not is_too_large_to_stop(parts, site):
+    if all(x.pause in ("freeze", "step") for x in parts) and may_freeze(parts, site):
         return False
     whole = [part for part in parts if not part.tenants or part.tenants.in_gang]
     alone = sum(part.servers for part in whole) <= 1
@@ -72,12 +72,17 @@ def may_stop(parts: Collection[JobSpec], site: Site) -> bool:
     return not (any(part.least_speed for part in parts) or is_too_large_to_stop(parts, site))
 
 
+def may_freeze(parts: Collection[JobSpec], site: Site) -> bool:
+    """Promises count only a freeze's throttle. Under a minute's limit the rest is too much."""
+    return may_stop(parts, site) and not ramp_limit.has_minute_limit(site)
+
+
 def traits_of(spec: JobSpec, site: Site, rehearsed: bool = False) -> Traits:
     workload = site.workload_named[spec.workload]
     kind = site.type_named[workload.server_type]
     stoppable = not (spec.full_speed or spec.pause == "never") and may_stop([spec], site)
     share = max(least_share(spec), speed_floor(spec, site).share)
-    pausable = stoppable and spec.pause != "slice"
+    pausable = stoppable and spec.pause != "slice" and may_freeze([spec], site)
     capped_w, busy_w = kind.min_cap_w - kind.idle_w, max(workload.busy_w - kind.idle_w, 1.0)
     speed = min(max(capped_w / busy_w, 0.01), 1.0) ** workload.slowdown
     # A frozen job is brought back to its lowest cap in order to save. Others save as they are.

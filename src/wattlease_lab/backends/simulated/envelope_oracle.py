@@ -175,7 +175,9 @@ class EnvelopeOracle:
         steps = self._rows_since(before.step)
         copying_w = self._unreported[steps] * self._snapshot.inventory.checkpoint_w
         draws_w = self._draws_w[steps] - copying_w
-        high_w = np.maximum(before.high_w, after.high_w) * (1 + self._error)
+        # Neither look has a job that was launched and gone again between the two.
+        between_w = self._raised_cap_w * ~(before.view.top_run | after.view.top_run)
+        high_w = np.max([before.high_w, after.high_w, between_w], axis=0) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
         totals_w = (draws_w @ self._members_of(self._snapshot.inventory.scopes)).max(axis=0)
         ordered_w = before.totals_w + _raised_between_w(before.view, after.view, self._raised_cap_w)
