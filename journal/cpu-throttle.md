@@ -52,6 +52,8 @@ A job that was reading a file just then would be left a quarter of one core for 
 DDP's remaining 30% is its own waiting: it keeps 1.7 cores busy, and gets a quarter of 2. I thought of lifting the quota for 50 ms to count again, and did not build it: that is a rise with no lease.
 A service with many threads and a backlog does keep them all busy when it may run, so its count rises to their number. It then keeps more than its share of what it drew before, as it would under slices.
 
+The count was at first a whole number, which [left a job of 1.25 cores short](bugs/quota-under-the-least-share.md). It is now a fraction where rounding would lower it.
+
 ## Each write refills the quota
 
 The kernel gives a cgroup a whole new quota whenever one is written. With four busy processes at a share of 25%, in two runs:

@@ -6,9 +6,10 @@ or it would be left far less than its share. journal/cpu-throttle.md has the way
 """
 
 import time
+from collections import deque
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from wattlease.runner.cpu_cgroups import CpuCgroup, CpuUse
 from wattlease.system import clock
@@ -22,6 +23,12 @@ GROWN = 1.3
 """A job has grown if it uses its quota up this many times as quickly as its count would."""
 GROWING_S = 1.6
 """Its count then follows the next reading too, since the last may have seen half of the change."""
+TIMINGS = 3
+"""A job that has grown by less is counted by the mean of this many timings, since one may be of a
+burst."""
+FIRST_DOUBT, TIMED_DOUBT = 1.1, 1.05
+"""The kernel counts CPU time in ticks, so a first look may be out by the first of these, and
+timings by the second."""
 LOOK_S = 0.001
 TIMED_PART = 0.8
 """Of a quota. The rest may be left over on cores whose threads have gone to sleep."""
@@ -33,13 +40,14 @@ TIMING_S = 0.21
 class CpuReading:
     at: float
     use: CpuUse
-    cores: int = 1
+    cores: float = 1.0
     waiting_cores: float | None = None
     """The mean number on which the quota held it back, between the last two readings."""
     wanted_cores: float = 0.0
     """Those, and the ones on which it ran. It is too many, as helper threads wait too."""
     time_at: float = 0.0
     grows_until: float = 0.0
+    timings: deque[float] = field(default_factory=lambda: deque(maxlen=TIMINGS))
 
 
 class CoreCounts:
@@ -61,7 +69,7 @@ class CoreCounts:
                 with suppress(OSError):
                     _read(cgroup, reading, is_first=cgroup in free)
 
-    def cores(self, cgroup: CpuCgroup, at_least: int) -> int:
+    def cores(self, cgroup: CpuCgroup, at_least: float) -> float:
         reading = self._readings[cgroup]
         reading.cores = max(reading.cores, at_least)
         return reading.cores
@@ -73,23 +81,40 @@ class CoreCounts:
     def recount_one(self, give_up: Callable[[], bool]) -> None:
         """Of those that seem to want more cores. It waits for up to `TIMING_S`."""
         readings = self._readings
-        short = [x for x, it in readings.items() if round(it.wanted_cores) > it.cores]
+        short = [x for x, it in readings.items() if it.wanted_cores > TIMED_DOUBT * it.cores]
         cgroup = min(short, key=lambda each: readings[each].time_at, default=None)
         if cgroup is None or clock.now() < (reading := readings[cgroup]).time_at:
             return
         with suppress(OSError):
-            # The kernel's ticks make this too low for a count, but it is not raised by helpers.
-            if _cores_at_work(cgroup, give_up) > GROWN * reading.cores:
-                reading.cores = round(reading.wanted_cores)
-                reading.grows_until = clock.now() + GROWING_S
+            if at_work := _cores_at_work(cgroup, give_up):
+                _note_timing(reading, at_work)
         reading.time_at = clock.now() + (0 if give_up() else RETRY_S)
+
+
+def _counted(busy_cores: float, doubt: float) -> float:
+    """Never rounded down, unless it is within its `doubt` of a whole number.
+
+    The next whole core would be too much: at 1.25, a share of a half would leave it 80%.
+    """
+    whole = max(round(busy_cores), 1)
+    return whole if busy_cores <= whole * doubt else busy_cores * TIMED_DOUBT
+
+
+def _note_timing(reading: CpuReading, at_work: float) -> None:
+    """The kernel's ticks make a timing of many cores too low, but it is not raised by helpers."""
+    if at_work > GROWN * reading.cores:
+        reading.cores = max(reading.cores, round(reading.wanted_cores))
+        reading.grows_until = clock.now() + GROWING_S
+    reading.timings.append(at_work)
+    if len(reading.timings) == TIMINGS:
+        reading.cores = max(reading.cores, _counted(sum(reading.timings) / TIMINGS, TIMED_DOUBT))
 
 
 def _read(cgroup: CpuCgroup, reading: CpuReading, is_first: bool) -> None:
     now, use = clock.now(), cgroup.use()
     ran_cores = (use.ran_s - reading.use.ran_s) / (now - reading.at)
     if is_first:
-        reading.cores = max(round(ran_cores), 1)
+        reading.cores = _counted(ran_cores, FIRST_DOUBT)
     else:
         # The kernel adds this time up at the end of each period.
         span_s = max((use.periods - reading.use.periods) * cgroup.quota_us()[1] / 1e6, READING_S)

@@ -35,7 +35,7 @@ class QuotaNote(Struct, frozen=True):
     cgroup: CpuCgroup
     found_us: int
     """The quota that its owner last gave it."""
-    cores: int
+    cores: float
     """As `CoreCounts` gives them. The count only rises while the cgroup is throttled."""
 
 
