@@ -92,6 +92,14 @@ def test_it_stays_with_every_process_of_ours_dead_until_any_daemon_lifts_it(yard
     eventually(lambda: guards.set_share(1) or job.quota() is None)
 
 
+def test_a_dip_ends_with_both_daemons_dead(yard):
+    job = LoneJob(yard, program(yard, "spinner.py", 1))
+    throttle(job.runner, 0.1)
+    assert job.quota() == 0.1
+    eventually(lambda: job.quota() == 0.25)
+    assert throttle_of(yard.runner()).share() == 0.25
+
+
 @pytest.mark.parametrize("event", [False, True], ids=["with no event", "throttled"])
 def test_a_program_that_exits_when_a_call_is_interrupted_finishes(yard, event):
     job = LoneJob(yard, program(yard, "intolerant.py", end := yard.results / "end"))

@@ -1,6 +1,8 @@
 """What the throttle does apart from any real quota or slice."""
 
+from itertools import pairwise
 from pathlib import Path
+from statistics import mean
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from wattlease.runner.cpu_cgroups import CpuCgroup, CpuHierarchy, enable_in_v2
 from wattlease.runner.instance import RankInMemory
 from wattlease.runner.quotas import Quotas
 from wattlease.runner.runner import ProcessRunner
+from wattlease.runner.share_file import ShareFile
 from wattlease.runner.throttle import ServerThrottle
 
 
@@ -38,6 +41,36 @@ def test_on_a_server_with_gpus_a_gang_of_any_size_gets_locked_clocks_and_no_slic
     assert clocks == [0.25, 0.25, 0.1, 1]
     clocks.ready = False
     assert not throttle.is_ready()
+
+
+@pytest.mark.parametrize(("share", "ends_at"), [(0.11, 0.25), (0.25, 0.25), (0.6, 0.6)])
+def test_a_daemon_that_is_told_to_stop_first_ends_a_dip_of_the_gpus_clocks(yard, share, ends_at):
+    yard.runners.append(runner := ProcessRunner(yard.folder / "a", "a", has_gpus=True))
+    runner.launch(yard.start(shell("exec sleep 900", pause="slice")))
+    throttle = ServerThrottle(
+        RankInMemory(runner._memory, "a", runner._calendar), clocks := Clocks()
+    )
+    throttle.set_share(share)
+    throttle.end_dip()
+    assert clocks[-1] == throttle.share() == ends_at
+    assert all(0 < after - before < 0.021 for before, after in pairwise(clocks))
+
+
+def test_a_dip_that_nobody_ends_returns_by_degrees_and_leaves_a_fifth_of_any_20_s(tmp_path):
+    now = 100.0
+    file, shares = ShareFile(tmp_path / "share", lambda: now), []
+    for step in range(200):
+        now = 100 + step / 10
+        if step % 30 == 0:  # An agent that only repeats itself does not prolong it.
+            file.write(0.1, least=0.25)
+        shares.append(file.read())
+    assert shares[:41] == [0.1] * 41 and shares[80:] == [0.25] * 120
+    assert all(0 <= after - before < 0.005 for before, after in pairwise(shares))
+    slicers_lag = 6
+    assert mean(shares[:1] * slicers_lag + shares[:-slicers_lag]) >= 0.2
+    for share in (0.25, 0.1):
+        file.write(share, least=0.25)
+        assert file.read() == share
 
 
 def test_a_gang_that_is_too_large_to_be_frozen_takes_no_pause_from_either_daemon(yard):

@@ -49,9 +49,9 @@ class RankMemory:
             if not self.calendar.exists():
                 replace_file(self.calendar, former_calendar.read_bytes())
 
-    def write_share(self, share: float) -> None:
+    def write_share(self, share: float, least: float = 0.0) -> None:
         make_folder(self.path, 0o711)
-        self.share.write(share)
+        self.share.write(share, least)
 
     def take_in(self, record: InstanceRecord, on_disk: RankFolder) -> InstanceRecord:
         """Copy what a rank's folder says. The copy counts once the record given is kept in it."""

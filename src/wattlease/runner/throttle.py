@@ -1,11 +1,15 @@
 """The `Throttle` of a real server. It goes by what is in memory alone, so no disk holds it up."""
 
+import time
 from typing import Protocol
 
-from wattlease.model.lever import LEAST_SHARE
+from wattlease.model.lever import DIP_RETURN_S, LEAST_SHARE
 from wattlease.model.ports import DeviceError
 from wattlease.runner.instance import RankInMemory
 from wattlease.runner.quotas import Quotas
+
+DIP_STEPS = 7
+"""One each half second, as the agent takes them, so that the ramp has room for them."""
 
 
 class Clocks(Protocol):
@@ -24,11 +28,12 @@ class ServerThrottle:
 
     def set_share(self, share: float) -> None:
         share = min(max(float(share), LEAST_SHARE), 1.0)
-        before = self._memory.share.read()
         try:
-            if share != before:
-                self._memory.write_share(share)
-            if instance := self._rank.find():
+            instance = self._rank.find()
+            least = instance.record.least_share if instance else 1.0
+            # Only slicers can end a dip with no daemon. Of clocks, the file must say how they are.
+            self._memory.write_share(share, least if least < 1 and self._clocks is None else 0.0)
+            if instance:
                 instance.follow_share()
             elif share == 1:  # The slicers of a rank that has gone may have died first.
                 Quotas(self._memory.quotas).release()
@@ -45,6 +50,21 @@ class ServerThrottle:
             return False
         self.set_share(instance.record.least_share)
         return True
+
+    def end_dip(self) -> None:
+        """For a daemon that is about to exit, since no slicer unlocks clocks. It may take 3.5 s.
+
+        The other daemon may be ending it too, so no step goes past the usual pace, or down.
+        """
+        instance, deepest = self._rank.find(), self.share()
+        if self._clocks is None or instance is None or (least := instance.record.least_share) >= 1:
+            return
+        for steps_left in reversed(range(DIP_STEPS)):
+            if self.share() >= least:
+                return
+            time.sleep(DIP_RETURN_S / DIP_STEPS)
+            if (share := least - (least - deepest) * steps_left / DIP_STEPS) > self.share():
+                self.set_share(share)
 
     def share(self) -> float:
         return self._memory.share.read() or 1.0
