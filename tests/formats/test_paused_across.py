@@ -75,6 +75,7 @@ class Server:
         eventually(lambda: scan(runner).least_share < 1)
         eventually(lambda: not old_slicers & self.slicers().keys())
         assert self.runs(runner)
+        assert scan(runner).throttle_stops == (self.how == "step")  # Any other may be tried.
         throttle(runner)
         (program,) = workers("stepper", self.yard.folder, 1)
         for state in ("stopped", "running") * 2:

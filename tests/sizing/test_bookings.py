@@ -65,6 +65,34 @@ def test_what_it_takes_on_throttles_is_not_kept_without_them():
     assert doubts(throttles_work=True) == dict.fromkeys(KINDS, (False, True))
 
 
+GPUS = {"devices": {"types": {GPU.name: {"gpus": 8, "rest_w": 900}}}}
+
+
+@pytest.mark.parametrize(
+    ("terms", "sections", "is_tried"),
+    [
+        ({}, {"jobs": {"cgroups": False}}, False),
+        ({}, {"jobs": {"cgroups": False, "probe_by_slices": True}}, True),
+        ({}, {"jobs": {"cgroups": False}} | GPUS, True),
+        ({"nodes": 2}, {}, False),
+        ({"nodes": 2}, {"jobs": {"probe_by_slices": True}}, True),
+        ({"least_run": 0.7}, {"jobs": {"probe_by_slices": True}}, False),
+    ],
+)
+def test_a_throttle_that_no_leader_would_try_keeps_no_booking(terms, sections, is_tried):
+    jobs = JobGroup("work", 40 // terms.get("nodes", 1), pause="default", **terms)
+    live = LiveSite(40, server_types=(replace(GPU, count=40),), jobs=(jobs,))
+    live.take_floor("event", 10, notice_s=HOUR_S)
+    state, site = decode(encode(live.leader.ledger.state)), live.cluster.site
+    state.throttles.clear()
+    if "least_run" in terms:  # This leader did not try it either, and so booked only its caps.
+        state.events["event"].target_w *= 0.9
+    found = review(state, live.world.calendar(0), replace(site, sections=sections), True)
+    (event,) = found.bookings
+    assert event.with_caps_alone and bool(event.with_throttles) != is_tried
+    assert any("probe_by_slices" in note for note in found.notes) != is_tried
+
+
 def deepen(state, kind):
     match kind:
         case "event" | "schedule":
@@ -85,7 +113,8 @@ def test_a_booking_that_is_a_tenth_deeper_is_named_and_no_other(kind):
 
 def test_a_metered_sites_other_load_counts():
     snapshot, at, site = booked(True)
-    metered = replace(site, sections={"devices": {"site_meter": {}}})
+    meter = {"address": "127.0.0.1:502", "register": 0, "format": "float32", "scale_w": 1}
+    metered = replace(site, sections={"devices": {"site_meter": meter | {"word_order": "big"}}})
     assert "load beyond the servers" in review(decode(snapshot), at, metered, True).notes[0]
     state = decode(snapshot)
     state.loads.overhead = LoggedOverhead(50e3, 45e3, 200e3, "")

@@ -13,7 +13,9 @@ if TYPE_CHECKING:
 _LOST = "Cancel or ease each that cannot be kept before you upgrade, or lighten the load."
 _UNTRIED = (
     "A throttle counts only once it has been seen to work. Run `wattlease doctor` on a server of "
-    "each type, and upgrade well before any booking that caps alone cannot keep."
+    "each type, and upgrade well before any booking that caps alone cannot keep. If a type has no "
+    "GPUs and its jobs will get no CPU quota, as under Slurm with no cgroup plugin or with systemd "
+    "before 254, set `probe_by_slices = true` under [jobs], or its throttle may never be tried."
 )
 
 

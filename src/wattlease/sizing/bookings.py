@@ -4,6 +4,7 @@ The judgement is the leader's own: the agenda from which status names the commit
 server is taken to answer, and every job to draw what its workload declares.
 """
 
+from collections.abc import Sequence
 from datetime import datetime
 from typing import Literal
 
@@ -27,15 +28,24 @@ from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.state import ServerTable
+from wattlease.devices import settings
 from wattlease.ledger.records import State
+from wattlease.ledger.speeds import ThrottleSpeed
 from wattlease.ledger.state import Ledger
 from wattlease.model import packing
+from wattlease.model.lever import TIMED_SHARE
 from wattlease.model.shares import HOLD_PREFIX
 from wattlease.model.site import Site
 from wattlease.replication.clock import CalendarClock
+from wattlease.runner.settings import job_settings
 from wattlease.sizing.moment import NOW, DeclaredReports
 
 BookingKind = Literal["event", "schedule", "fleet share", "reserve", "standing limit"]
+NEVER_TRIED = (
+    "a booking needs the throttle of server type {}, which a leader would not try, and so would "
+    f"never count. A trial needs a job whose least share is {TIMED_SHARE} or less. If that is a "
+    "gang or has no CPU quota, it also needs `probe_by_slices = true` under [jobs]"
+)
 
 
 class BookingOutlook(Struct):
@@ -44,7 +54,7 @@ class BookingOutlook(Struct):
     since: datetime
     """When it is first owed. Of a schedule: its first interval that is in doubt, if any is."""
     with_throttles: str | None
-    """Why it could not be kept even if every throttle works as rated. None if it could."""
+    """Why it could not be kept even if each throttle that gets tried works as rated, or None."""
     with_caps_alone: str | None
     """The same before any throttle has been seen to work, or if none does."""
 
@@ -64,6 +74,11 @@ def review(state: State, at: datetime, filed: Site, has_switches: bool) -> Booki
     clock = CalendarClock(at, NOW)
     untried = _agenda(allocations, clock)
     rated, capped = _doubts(once_measured(untried)), _doubts(untried)
+    notes = _notes(untried, state)
+    if never := _never_tried(allocations, filed):
+        hoped, rated = rated, _doubts(once_measured(_agenda(allocations, clock, never)))
+        if rated.keys() - hoped.keys():
+            notes.append(NEVER_TRIED.format(", ".join(map(repr, never))))
     found: dict[tuple[BookingKind, str], list[BookingOutlook]] = {}
     for limit in (*untried.limits, *(claim.limit for claim in untried.standby.every_claim)):
         doubts = rated.get(limit.title), capped.get(limit.title)
@@ -72,11 +87,34 @@ def review(state: State, at: datetime, filed: Site, has_switches: bool) -> Booki
         found.setdefault((outlook.kind, outlook.id), []).append(outlook)
     worst = (min(parts, key=_gravest_first) for parts in found.values())
     bookings = sorted(worst, key=_gravest_first)
-    return BookingsReview(at, bookings, _notes(untried, state))
+    return BookingsReview(at, bookings, notes)
 
 
-def _agenda(allocations: Allocations, clock: CalendarClock) -> Agenda:
-    """That of a leader which has just taken office, and has seen no throttle work."""
+def _never_tried(allocations: Allocations, filed: Site) -> list[str]:
+    """The busy server types with no job on which a leader would try the throttle.
+
+    It would try one that began under an earlier release, but that may end before the upgrade.
+    """
+    inventory, state = allocations.inventory, allocations.ledger.state
+    jobs, devices = job_settings(filed.sections), settings.read(filed.sections).types
+    busy, tried = set(), set(state.throttles)
+    for number, servers in allocations.servers_of.items():
+        spec = state.jobs[number].spec
+        busy.add(name := inventory.site.workload_named[spec.workload].server_type)
+        gang = spec.servers > 1 or bool(spec.tenants and spec.tenants.in_gang)
+        has_quota = not gang and (jobs.cgroups or spec.external is not None)
+        has_gpus = name in devices and bool(devices[name].gpus)
+        is_deep = allocations.traits_on(servers[0]).least_share <= TIMED_SHARE
+        if is_deep and (has_quota or has_gpus or jobs.probe_by_slices):
+            tried.add(name)
+    return sorted(busy - tried)
+
+
+def _agenda(allocations: Allocations, clock: CalendarClock, useless: Sequence[str] = ()) -> Agenda:
+    """That of a leader which has just taken office, and has seen no throttle work.
+
+    The throttles of the `useless` types will never count.
+    """
     inventory, ledger, decisions = allocations.inventory, allocations.ledger, Decisions(Outbox())
     state, site = ledger.state, inventory.site
     # As it is made, it notes when each time limit will end its job. It sends nothing until a tick.
@@ -85,7 +123,9 @@ def _agenda(allocations: Allocations, clock: CalendarClock) -> Agenda:
     TimeKeeper(allocations, grants, decisions, clock, NOW)
     overhead = state.loads.overhead if site.is_metered else None
     most_w, likely_w = (overhead.most_w, overhead.likely_w) if overhead else (0.0, 0.0)
-    measured = Measurements(CapSpeeds(allocations, decisions).rated_inventory, most_w, None, 0.0)
+    failed = dict.fromkeys(useless, ThrottleSpeed(0.0, left=1.0, samples=0))
+    timed = CapSpeeds(allocations, decisions).rated_inventory.with_throttles(failed)
+    measured = Measurements(timed, most_w, None, 0.0)
     reports = DeclaredReports(allocations, measured, clock.seconds(0))
     bare = reports.agenda(Arrivals(allocations, NOW).returning)
     booked = Commitments(inventory, ledger, Memory(inventory, ledger, decisions), clock, NOW)
