@@ -6,8 +6,8 @@
 
 **Cause.** The first count of its cores was rounded to 1, and a count rose only on growth of 30%.
 
-**Fix.** A count is never rounded down by more than its doubt, and a fraction gets 5% on top, since ticks make timings low. Smaller growth is followed by the mean of three timings. Rounding up was not chosen: it would leave this job 80% of its speed at a share of a half, and the site would miss what it had promised.
+**Fix.** A count is never rounded down by more than its doubt, and a fraction gets 5% on top, since ticks make timings low. Smaller growth is followed by the mean of three timings. At first that mean was rounded to a near whole number too, which once left 9.5 cores at 9. Rounding up was not chosen: it would leave this job 80% of its speed at a share of a half, and the site would miss what it had promised.
 
 **Test.** `tests/runner/test_core_counts.py`.
 
-**Left.** A job that is under 5% over a whole number of cores still counts as that number. With ticks of 4 ms, that cannot be told from noise.
+**Left.** A count that is under 5% low is not raised. With ticks of 4 ms, that cannot be told from noise.

@@ -91,13 +91,13 @@ class CoreCounts:
         reading.time_at = clock.now() + (0 if give_up() else RETRY_S)
 
 
-def _counted(busy_cores: float, doubt: float) -> float:
-    """Never rounded down, unless it is within its `doubt` of a whole number.
+def _first_count(busy_cores: float) -> float:
+    """Never rounded down, unless it is within its doubt of a whole number.
 
     The next whole core would be too much: at 1.25, a share of a half would leave it 80%.
     """
     whole = max(round(busy_cores), 1)
-    return whole if busy_cores <= whole * doubt else busy_cores * TIMED_DOUBT
+    return whole if busy_cores <= whole * FIRST_DOUBT else busy_cores * TIMED_DOUBT
 
 
 def _note_timing(reading: CpuReading, at_work: float) -> None:
@@ -107,14 +107,15 @@ def _note_timing(reading: CpuReading, at_work: float) -> None:
         reading.grows_until = clock.now() + GROWING_S
     reading.timings.append(at_work)
     if len(reading.timings) == TIMINGS:
-        reading.cores = max(reading.cores, _counted(sum(reading.timings) / TIMINGS, TIMED_DOUBT))
+        timed_cores = TIMED_DOUBT * sum(reading.timings) / TIMINGS
+        reading.cores = max(reading.cores, min(timed_cores, reading.wanted_cores))
 
 
 def _read(cgroup: CpuCgroup, reading: CpuReading, is_first: bool) -> None:
     now, use = clock.now(), cgroup.use()
     ran_cores = (use.ran_s - reading.use.ran_s) / (now - reading.at)
     if is_first:
-        reading.cores = _counted(ran_cores, FIRST_DOUBT)
+        reading.cores = _first_count(ran_cores)
     else:
         # The kernel adds this time up at the end of each period.
         span_s = max((use.periods - reading.use.periods) * cgroup.quota_us()[1] / 1e6, READING_S)
