@@ -290,6 +290,15 @@ def test_an_agent_that_was_stalled_in_a_dip_does_not_leap_out_of_it():
     assert bench.machine.share == approx(0.25)
 
 
+def test_an_agent_that_is_short_of_a_core_still_leaves_its_job_a_fifth():
+    bench = LeverBench(dip_factor=0.4)
+    began = bench.order(175)
+    while bench.now < began + 21:
+        bench.now += 1.3
+        bench.hold(0.01)
+    assert mean(bench.shares(began + RATED.pause_settle_s)[:2000]) >= 0.2
+
+
 # Slopes.
 
 

@@ -18,6 +18,7 @@ GIVES_UP_AFTER, GIVES_UP_FOR_S = 4, 600.0
 """After so many failed checks in a row, the server says for this long that it has no throttle."""
 REASSERT_S = 30.0
 STEP_S = lever.SLOPE_S / lever.SLOPE_STEPS
+LATE_DIP_S = 3.0
 LATE_SLOPE_S = 0.3
 """A slope ends this long after its time, wherever it has got to. The ramp has no room later."""
 DIP_STEP_S = 0.5
@@ -31,6 +32,7 @@ class Throttler:
         "_capped_at",
         "_check_at",
         "_device",
+        "_dip_ends_by",
         "_dip_factor",
         "_dip_shows",
         "_failures",
@@ -62,7 +64,7 @@ class Throttler:
         self._pace = 0.0
         """Of that way: the share that it gains in a second."""
         self._stepped_at = self._capped_at = now
-        self._slope_ends_at = self._given_up_until = -inf
+        self._slope_ends_at = self._given_up_until = self._dip_ends_by = -inf
         self._check_at = self._repeat_at = self._lifts_at = inf
         self._before_w = 0.0
         """The most that the server can draw with no throttle, until its cap has bitten."""
@@ -213,6 +215,7 @@ class Throttler:
         self.level_w, self._goal = level_w, self._share_of(level_w)
         if share < min(self._least, self._goal):
             self._pace = (self._goal - share) / lever.DIP_RETURN_S
+            self._dip_ends_by = now + lever.DIP_HOLD_S + lever.DIP_RETURN_S + LATE_DIP_S
         elif share < self._goal - 1e-3:  # It was on a slope, which ends here.
             self.level_w = lever.floor_w(self._kind, share)
             self._goal = share
@@ -226,11 +229,16 @@ class Throttler:
         self._await_check(now)
 
     def _step(self, now: LeaseTime) -> None:
-        """A late tick takes no larger step, since the ramp has room only for even ones."""
+        """A late tick takes no larger step, since the ramp has room only for even ones.
+
+        But a dip that drags on could kill its job, so that never trails by over `LATE_DIP_S`.
+        """
         if now < self._stepped_at + (step_s := self._step_s) - 1e-6:
             return
         self._stepped_at = max(self._stepped_at + step_s, now - step_s / 2)
         share = self._asked + self._pace * step_s
+        if self._is_dipping:
+            share = max(share, self._goal - self._pace * (self._dip_ends_by - now))
         self._command(self._goal if share > self._goal - 1e-6 else share)
         if self._asked == self._goal or self._slope_ends_at > -inf:
             # No meter can tell an ignored loosening from a job that wants no more.
