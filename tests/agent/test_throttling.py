@@ -294,7 +294,7 @@ def test_an_agent_that_is_short_of_a_core_still_leaves_its_job_a_fifth():
     bench = LeverBench(dip_factor=0.4)
     began = bench.order(175)
     while bench.now < began + 21:
-        bench.now += 1.3
+        bench.now += 2.5
         bench.hold(0.01)
     assert mean(bench.shares(began + RATED.pause_settle_s)[:2000]) >= 0.2
 

@@ -137,10 +137,12 @@ class Baselines:
         if mean.load_w == NEVER:  # No leader kept a table for some of those seconds.
             was_w -= overhead_w
         fall_w = was_w - self._servers_load_w(snapshot, scope)
-        if fall_w > 0 and (beyond_w := mean.power_w - overhead_w - was_w) > 0:
+        if fall_w <= self._noise_w(snapshot, scope, mean):
+            return 0.0
+        if (beyond_w := mean.power_w - overhead_w - was_w) > 0:
             jobs_w = was_w - snapshot.inventory.total(snapshot.inventory.idle_w, scope)
             fall_w += beyond_w * fall_w / max(jobs_w, fall_w)
-        return fall_w if fall_w > self._noise_w(snapshot, scope, mean) else 0.0
+        return fall_w
 
     def _noise_w(self, snapshot: SiteSnapshot, scope: int, mean: FreeMean) -> float:
         share = snapshot.ratings.meter_noise / sqrt(snapshot.inventory.sizes[scope])
