@@ -21,9 +21,13 @@ def stall_relays(live, for_s):
         live.world.after(for_s, relay.thaw)
 
 
+def is_throttling(live):
+    return live.leader.server_table.throttled.any()
+
+
 def assert_refused_with_no_fall(live, answer):
     assert answer.result == "refused"
-    assert live.leader.server_table.run.all()
+    assert not is_throttling(live)
     live.wait(25)
     assert largest_change_mw(live) <= LIMIT_MW
 
@@ -47,7 +51,7 @@ def test_relays_that_are_too_slow_for_a_second_trip_get_no_orders():
     stall_relays(live, 0.52)
     on_first_throttle(live, lambda: stall_relays(live, 0.52))
     answer = live.event("e", 1, drop_mw=0.06)
-    assert answer.result == "refused" and live.leader.server_table.run.all()
+    assert answer.result == "refused" and not is_throttling(live)
 
 
 def test_a_large_site_waits_for_its_servers_too():
@@ -91,7 +95,7 @@ def test_a_mandatory_order_waits_for_no_roll_call():
     stall_relays(live, 1)
     live.send(api.SubmitEvent(api.EventRequest("e", 2, 30, drop_mw=0.06, mandatory=True)))
     live.wait(0.1)
-    assert not live.leader.server_table.run.all()
+    assert is_throttling(live)
 
 
 def test_an_offer_leaves_slow_relays_time_for_the_roll_call():

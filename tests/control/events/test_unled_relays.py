@@ -13,7 +13,7 @@ SMALL_MW, LARGE_MW = 0.01, 0.05
 
 @pytest.fixture
 def live():
-    live = LiveSite()
+    live = LiveSite(21)  # The fewest that can sell both.
     for name, mw in (("small", SMALL_MW), ("large", LARGE_MW)):
         assert book(live, name, mw, hold_s=5).result == "accepted"
     live.wait(2)

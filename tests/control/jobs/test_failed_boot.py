@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease_lab.backends.simulated.clients import Clients
@@ -19,7 +20,7 @@ def test_a_parked_job_does_not_wait_for_good_on_a_server_that_fails_to_boot():
     )
     run = Run(SimPlan(scenario))
     world, cluster, clients = run.world, run.cluster, Clients(run.cluster, lambda _: None)
-    world.run_for(20)
+    settle(world, cluster, at_least_s=20)
     clients.ask(api.SubmitEvent(api.EventRequest("e", 70, 10, limit_mw=0.003)))
     world.run_for(70)
     job = cluster.leader().core.ledger.state.jobs[1]

@@ -36,9 +36,9 @@ def bridged(view, hall, past_caps_w):
     return shed
 
 
-@pytest.mark.parametrize(("past_caps_w", "paused"), [(20, 1), (9000, 3), (90_000, 10)])
-def test_pauses_that_may_come_too_late_cover_what_caps_leave_and_no_more(view, past_caps_w, paused):
-    assert (~bridged(view, 0, past_caps_w).run).sum() == paused
+@pytest.mark.parametrize(("past_caps_w", "count"), [(20, 1), (9000, 3), (90_000, 10)])
+def test_throttles_that_may_be_too_late_cover_what_caps_leave_and_no_more(view, past_caps_w, count):
+    assert (bridged(view, 0, past_caps_w).cap_w < view.inventory.knee_w).sum() == count
 
 
 def test_silent_servers_are_left_no_orders_to_obey_when_they_return(view):

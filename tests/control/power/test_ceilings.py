@@ -33,7 +33,7 @@ def logged_ceilings(live, history_step=0):
         (0.04, 200, 170, "freeze"),
         (0.04, 200, 190, "default"),
     ],
-    ids=["in the glide", "in the window", "with jobs paused", "with jobs throttled"],
+    ids=["in the glide", "in the window", "with jobs at a tenth", "with jobs throttled"],
 )
 def test_a_hall_that_is_lost_with_the_leader_counts_at_what_it_was_granted(
     drop_mw, deadline_s, lost_s, pause
@@ -105,8 +105,8 @@ def test_the_log_counts_no_fall_that_is_under_way(pause):
         most_w = np.where(ceilings.run, ceilings.cap_w, view.inventory.idle_w)
         assert (live.cluster.plant.draws() <= 1.02 * most_w).all()
         assert (ceilings.run | [x.agent.hardware.scan().paused for x in live.cluster.servers]).all()
-    assert view.running.all() == ceilings.run.all() == (pause == "default")
-    assert ((ceilings.cap_w < GPU.min_cap_w) | ~ceilings.run).any()
+    assert view.running.all() and ceilings.run.all()
+    assert (ceilings.cap_w < GPU.min_cap_w).any()
 
 
 def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
@@ -115,10 +115,11 @@ def test_a_large_fall_is_logged_as_soon_as_it_has_settled():
     live.wait(4.5)
     live.event("deep", 5, drop_mw=0.05)
     live.wait(0.5)
-    paused = ~live.leader.view().running
+    held = live.leader.view().throttled
     live.wait(3.5)
-    paused &= live.leader.ramp.waiting_w == 0  # One whose resume is wanted keeps its ceiling.
-    assert paused.any() and not logged_ceilings(live).run[paused].any()
+    view = live.leader.view()
+    held = held & view.throttled & (live.leader.ramp.waiting_w == 0)  # A wanted raise keeps room.
+    assert held.any() and (logged_ceilings(live).cap_w <= np.ceil(view.cap_w))[held].all()
 
 
 def test_the_log_is_never_wrong_about_a_throttle_and_a_new_leader_goes_by_it():
