@@ -216,13 +216,17 @@ class Shed:
     def _less_a_large_last(
         self, chosen: Mask, saved_w: Floats, needed_w: float, lower: Callable[[Mask], None]
     ) -> Mask:
-        """A unit that would give far too much is throttled only part of the way, here."""
+        """A unit that would give far too much is throttled only part of the way, here.
+
+        Under a minute's limit even a small one can, since what it gives counts for that minute.
+        """
         view, units = self._snapshot, self._snapshot.units
         taken_w = saved_w * chosen[units.heads]
         row, spare_w = int(taken_w.argmax()), float(taken_w.sum()) - needed_w
         if lower != self.floor or spare_w >= taken_w[row]:
             return chosen
-        if units.pausable[row] or not _is_taken_in_part(view, row, spare_w):
+        past_the_pace = spare_w > ramp_limit.usual_move_w(view.inventory.site)
+        if units.pausable[row] or not (past_the_pace or _is_taken_in_part(view, row, spare_w)):
             return chosen
         at = np.flatnonzero(units.row == row)
         from_w, floor_w = np.minimum(self.cap_w[at], view.least_cap_w[at]), view.floor_w[at]
