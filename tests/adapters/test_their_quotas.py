@@ -132,9 +132,8 @@ def test_only_pods_that_allow_it_get_one_and_a_new_container_can_have_its_limit(
     node.cpu_cgroups = NodePods(PodAccess("", tree.name)).cpu_cgroups
     try:
         eventually(node.stops_its_pod)
-        for each in (pod(uid=willing, **PROBED), pod("w", uid=unwilling, namespace="web")):
-            node.api.changes.append({"type": "ADDED", "object": each})
-        eventually(lambda: len(node.brake._mirror.items()) > 1 and node.brake.cpu_cgroups())
+        node.hears("ADDED", pod(uid=willing, **PROBED))
+        node.hears("ADDED", pod("w", uid=unwilling, namespace="web"))
         assert quotas.hold(node.brake.cpu_cgroups(), 0.5)
         assert list(map(cores, takers)) == [0.25, 0.5]
         tree.make(f"kubepods/burstable/pod{willing}/restarted", 50_000)

@@ -81,7 +81,11 @@ class OnePodNode:
         return {"p": self.container.parent}
 
     def hears(self, kind, changed):
-        self.api.pods = [] if kind == "DELETED" else [changed]
+        """The listing must change too, since the brake lists again after any fault."""
+        by_uid = {each.metadata.uid: each for each in (*self.api.pods, changed)}
+        if kind == "DELETED":
+            del by_uid[changed.metadata.uid]
+        self.api.pods = list(by_uid.values())
         self.api.changes.append({"type": kind, "object": changed})
         eventually(lambda: self.brake._mirror.items() == self.api.pods)
 
