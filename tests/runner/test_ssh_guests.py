@@ -16,6 +16,7 @@ from tests.runner.test_runner import record_of
 from wattlease.runner import procfs
 from wattlease.runner.settings import JobSettings, job_account
 from wattlease.runner.ssh_guests import find_guests, note_hosts
+from wattlease.system import clock
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
@@ -30,6 +31,8 @@ def test_a_session_from_the_gangs_server_ends_with_the_job_and_no_other_does(yar
             child = subprocess.Popen(["/bin/sleep", "900"], env=variables, user=user)
             stack.enter_context(child)
             stack.callback(child.kill)
+            # `Popen` returns before the kernel has given the new program its variables.
+            eventually(lambda: procfs.variable(child.pid, "SSH_CONNECTION"))
             return child
 
         earlier = session(port=40000)
@@ -134,3 +137,19 @@ def test_a_session_is_throttled_with_the_job(yard, cgroups, servers):
             eventually(lambda: 0 < cores_used() < 0.25)
         finally:
             work.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only under root is a job another user")
+@pytest.mark.parametrize("terminal", [{}, {"SSH_TTY": "/dev/pts/0"}], ids=["work", "a person"])
+def test_a_session_is_known_for_what_it_is_while_it_changes_programs(tmp_path, terminal):
+    uid, hosts = 54_322 + len(terminal), tmp_path / "hosts.json"
+    note_hosts(hosts, ("192.0.2.51",), uid)
+    variables = {"SSH_CONNECTION": "192.0.2.51 50000 192.0.2.1 22", **terminal}
+    again = 'exec /bin/sh -c "$0" "$0"'
+    with subprocess.Popen(["/bin/sh", "-c", again, again], env=variables, user=uid) as session:
+        try:
+            for _ in range(200):
+                found = find_guests(hosts, until=clock.now() + 30)
+                assert [guest.pid for guest in found] == ([] if terminal else [session.pid])
+        finally:
+            session.kill()

@@ -4,11 +4,14 @@ import ctypes
 import os
 import re
 import signal
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
+
+from wattlease.system import clock
 
 # Called by number, since Python built against old headers, as conda's is, has neither.
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
@@ -107,8 +110,24 @@ def has_variable(pid: int, name: str, value: str) -> bool:
 
 
 def variable(pid: int, name: str) -> bytes | None:
-    pairs = (each.partition(b"=") for each in _read(f"/proc/{pid}/environ").split(b"\0"))
-    return next((value for key, _, value in pairs if key == name.encode()), None)
+    return environment(pid).get(name.encode())
+
+
+def environment(pid: int, until: float = 0.0) -> dict[bytes, bytes]:
+    """A process shows none in the midst of an `exec`. That is waited for, `until` this time."""
+    path = f"/proc/{pid}/environ"
+    while not (text := _read(path)) and clock.now() < until and not _has_no_environment(pid):
+        time.sleep(0.001)
+    pairs = (each.partition(b"=") for each in reversed(text.split(b"\0")) if each)
+    return {key: value for key, _, value in pairs}
+
+
+def _has_no_environment(pid: int) -> bool:
+    """An `exec` gives the new program's code its address only once the variables are in place."""
+    if not (fields := _read(f"/proc/{pid}/stat").rpartition(b") ")[2].split()):
+        return True
+    size, code, begin, end = (int(fields[place]) for place in (20, 23, 47, 48))
+    return not size or (code != 0 and begin == end)
 
 
 def limits(pid: int) -> bytes:

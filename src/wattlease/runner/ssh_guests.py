@@ -25,6 +25,8 @@ from wattlease.system import clock
 
 PASSES = 4
 """A process may fork before it is killed. Sessions that keep coming must not hold up a stop."""
+EXEC_S = 0.2
+"""How long a look that will not be repeated waits for processes that are changing programs."""
 LOOK_S = 0.5
 """A new session runs freely for up to this long, beside a rank that is paused or throttled."""
 OWN_ADDRESSES = frozenset(("127.0.0.1", "::1"))
@@ -66,38 +68,41 @@ def note_hosts(file: Path, names: tuple[str, ...], uid: int) -> None:
         addresses |= OWN_ADDRESSES
     if addresses and (keeper := procfs.look(os.getpid())):
         older = (each for each in procfs.everything() if each.started < keeper.started)
-        earlier = frozenset(_connection(each, Hosts(uid, addresses)) for each in older)
+        hosts, until = Hosts(uid, addresses), clock.now() + EXEC_S
+        earlier = frozenset(_connection(each, hosts, until) for each in older)
         with suppress(OSError):
             replace_file(file, msgspec.json.encode(Hosts(uid, addresses, earlier)))
 
 
-def find_guests(file: Path, known: Container[int] = ()) -> list[Process]:
+def find_guests(file: Path, known: Container[int] = (), until: float = 0.0) -> list[Process]:
     """With their descendants, but for the pids that are `known` to be the rank's already."""
     try:
         hosts = msgspec.json.decode(file.read_bytes(), type=Hosts)
     except (OSError, ValueError):
         return []
     owned = (procfs.look(pid) for pid in procfs.owned_by(hosts.uid) if pid not in known)
-    if not (found := [each for each in owned if each and _connection(each, hosts)]):
+    if not (found := [each for each in owned if each and _connection(each, hosts, until)]):
         return []
     below = procfs.descendants((each.pid for each in found), procfs.everything())
     return list({each.pid: each for each in found + below}.values())
 
 
 def kill_guests(file: Path) -> None:
+    until = clock.now() + EXEC_S
     for _ in range(PASSES):
-        if not (found := find_guests(file)):
+        if not (found := find_guests(file, until=until)):
             return
         procfs.send(found, signal.SIGKILL)
 
 
-def _connection(process: Process, hosts: Hosts) -> str:
+def _connection(process: Process, hosts: Hosts, until: float) -> str:
     """That of its session, if that could be the job's."""
     if procfs.status(process.pid).get("Uid", [""])[0] != str(hosts.uid):
         return ""
-    connection = os.fsdecode(procfs.variable(process.pid, "SSH_CONNECTION") or b"")
+    variables = procfs.environment(process.pid, until)
+    connection = os.fsdecode(variables.get(b"SSH_CONNECTION", b""))
     ours = connection.partition(" ")[0] in hosts.addresses and connection not in hosts.earlier
-    return connection if ours and not procfs.variable(process.pid, "SSH_TTY") else ""
+    return connection if ours and not variables.get(b"SSH_TTY") else ""
 
 
 def _addresses(name: str) -> Iterator[str]:
