@@ -31,8 +31,9 @@ from wattlease.control.servers.occupancy import WARM_SHARE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.standing import LATE_ANSWER
 from wattlease.model import leases
+from wattlease.model.draws import failed_cap_chance
 from wattlease.model.leases import Phase
-from wattlease.model.timing import LeaseTime
+from wattlease.model.timing import LeaseTime, Ratings
 
 TROUBLE = leases.OVER_CAP | leases.STUCK | leases.BLIND | leases.NO_THROTTLE | leases.OVER_THROTTLE
 _LEVEL, _PLAIN, _VARIANCE, _HOPED = range(4)
@@ -156,6 +157,9 @@ class RunningSum:
         terms[_HOPED] = view.inventory.idle_w[servers]
         after = self._after.take(servers, axis=1)
         after[_HOPED] = self._hoped_w(servers, after[_LEVEL], early_s)
+        # What it has fallen further by would come back too, if its cap had failed.
+        further_w = excess(after[_LEVEL] - after[_HOPED])
+        after[_VARIANCE] += _widened(after[_VARIANCE], further_w, view.ratings)
         terms = np.where(unchanged, self._before.take(servers, axis=1), terms)
         terms = np.where(obeyed, after, terms)
         self._totals -= self._terms.take(servers, axis=1).sum(axis=1, dtype=float)
@@ -204,6 +208,12 @@ def _terms(view: SiteSnapshot, at: LeaseTime) -> Floats:
     plain_w = sum(risk.beyond_w.values for risk in terms.risks)
     rows = terms.level_w, plain_w, sum(risk.variance.values for risk in terms.risks), terms.level_w
     return np.array(rows, np.float32)
+
+
+def _widened(variance: Floats, more_w: Floats, ratings: Ratings) -> Floats:
+    """The most that a variance grows by, if a failed cap would add this much more."""
+    deviation_w = more_w * float(failed_cap_chance(ratings, 0.0)) ** 0.5
+    return deviation_w * (2 * np.sqrt(variance) + deviation_w)
 
 
 def _is_as_in(view: SiteSnapshot, servers: Ints, report: dict[str, Any], or_stopped: bool) -> Mask:

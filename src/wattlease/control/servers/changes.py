@@ -101,7 +101,11 @@ class Changes:
         # that it last reported. Only its meter shows that.
         unreported = self._silent & ~standing.silent & (cap_w == self._cap_w)
         over = draw_w > np.maximum(cap_w, draws.knee_w) * (1 + self._misread)
-        if (unreported := unreported & over).any():
+        unreported &= over
+        # So may one whose first reading hid that the last leader's cap had yet to take.
+        far_over = draw_w > np.maximum(cap_w, draws.knee_w) * FAR_ABOVE
+        unreported |= far_over & (self.at == LONG_AGO) & (cap_w == self._cap_w) & (cap_w > 0)
+        if unreported.any():
             self._rise_cap_w = np.maximum(self._rise_cap_w, draw_w * unreported)
         # One that is back at its old cap may have had the higher one, and be falling from that.
         moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
