@@ -434,7 +434,8 @@ class Changes:
         was_w = its.under_w(loosest_w, top_w, ran)
         # Its meter may be ahead of what has been learned of its job.
         outgrown = ran & (self._reading_w[at] > draws.high_w[at] * (1 + self._misread))
-        was_w = np.maximum(was_w, np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown)
+        ahead_w = excess(np.minimum(self._reading_w[at], self._cap_w[at]) * outgrown - was_w)
+        was_w = was_w + ahead_w
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.still[at], self._last_w[at], was_w)
         left = throttle_left(self._ratings, heard - self.at[at] - its.lag_s)
@@ -444,7 +445,7 @@ class Changes:
         bitten_w = np.where(
             deeper, its.bitten_w(order_w, top_w, running), its.under_w(order_w, top_w, running)
         )
-        return was_w + unbitten_w, bitten_w
+        return was_w + unbitten_w, bitten_w + ahead_w * its.share(order_w) * running
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
