@@ -58,6 +58,7 @@ class ThrottleProber:
         # The times go by the calendar, so that a new leader keeps to them.
         last_due = now - view.calendar_s % AGAIN_S
         stale = np.maximum(self.speeds.timed_at + AGAIN_S / 2, since) < last_due
+        self._tries.forget(~(doubted | stale))
         if not (wanted := (doubted | stale) & self._tries.allowed(now)).any():
             return
         types, draw_w = self._inventory.type[units.heads], view.estimate_w
