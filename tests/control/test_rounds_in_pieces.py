@@ -8,6 +8,7 @@ from wattlease.model import api
 from wattlease.replication.pieces import MOST_CUT, OF_LAST, LongWork
 from wattlease_lab.backends.simulated.parts import Parts
 from wattlease_lab.backends.simulated.slow_rounds import SlowRounds
+from wattlease_lab.backends.simulated.world import LATENESS_S
 
 pytestmark = pytest.mark.slow
 
@@ -24,10 +25,11 @@ def live():
 
 
 def begin_slow_round(live):
+    """It returns before the next piece's timer has rung, which would be ahead of any request."""
     core, seen = live.cluster.leader().core, live.leader.latest
     core.piece_s = PIECE_S, PIECE_S
     while live.leader.latest is seen:
-        live.wait(0.001)
+        live.wait(LATENESS_S[0])
     assert core.long_work.under_way
     return core
 
