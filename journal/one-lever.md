@@ -52,6 +52,8 @@ The depth is fixed for each server type by the site file alone, so that the stan
 
 A freeze always comes with a throttle of a tenth, and a promise counts only that, until the server's meter shows the job at rest. Queued work can outlast a stop by seconds, and this is what let the measuring of each job's stop go. It costs the offer of freezable jobs a tenth of their capped draw. On 100 such servers, a reserve of 469 kW that 0.6.0 had taken is 28 kW short.
 
+On a site with a minute's limit, that uncounted tenth is a fall beyond the drop. A stored plan with three halls' whole offers came to 147% of the limit. Planning on the likely draw would not have helped, since a whole offer needs every server. So such a site freezes nothing, which costs no offer.
+
 ### What is measured
 
 A type's throttle counts only once agents have timed it by their own meters, on six servers. They time every deep throttle, so each event measures it again, and the leader probes every 30 minutes. Nothing is measured for each job, so a new job counts from its start. A slow throttle counts with its measured lag, and a weak one with what it left.
@@ -72,6 +74,8 @@ The simulator found these in the first 400 runs:
 | One step in a hundred is ignored, which doubles the next. | Each step is commanded twice. |
 | A throttled gang was cancelled, and its throttle was lifted while it still drew. The site went 12% over its target. | The agent lifts a throttle only once the job has wound down. |
 | A tenant that may not be throttled came to a throttled server. | The book keeps room for the largest such step. |
+
+Bringing the tests to the lever found some twenty more, and a tester four on real daemons. [bugs/](bugs/) has the worst. After the first mends a sweep failed 3 runs of 267, where the first had failed 47 of 257. Two other failing seeds, 819902300 and 819902388 (mandatory limits), fail on 0.6.0 too.
 
 ## Confirming 11,000 orders
 
