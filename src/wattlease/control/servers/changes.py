@@ -415,7 +415,9 @@ class Changes:
         raised = self._silent[at] & (draw_w > from_w * (1 + self._misread))
         from_w = np.where(raised, draw_w, from_w)
         # One that was silent has capped itself. Once that bites, its meter shows how far it is.
-        unbitten_w = self._reading_w[at] * (1 - self._misread)
+        # Load of no known job can swing by any amount, so only a reading at the cap shows that.
+        known = standing.phase[at] != Phase.EMPTY.value
+        unbitten_w = self._reading_w[at] * (1 - self._misread) * known
         bitten = draw_w < np.maximum(unbitten_w, to_w * (1 + self._misread))
         lapsed = self._silent[at] & ran[at] & ~unreported & bitten
         lapsed_w = np.minimum(from_w, np.maximum(draw_w, to_w))
