@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.control.settling import settle
 from tests.control.test_small_sites import SITE
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
@@ -20,7 +21,7 @@ def test_a_parked_gang_does_not_lose_its_servers_to_the_queue_as_they_boot():
     )
     run = Run(SimPlan(scenario))
     world, cluster, clients = run.world, run.cluster, Clients(run.cluster, lambda _: None)
-    world.run_for(20)
+    settle(world, cluster, at_least_s=20)
     clients.submit(api.SubmitJob("queued", JobSpec("work")))
     clients.ask(api.SubmitEvent(api.EventRequest("e", 70, 10, limit_mw=0.003)))
     world.run_for(70)
