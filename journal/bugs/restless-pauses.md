@@ -8,7 +8,7 @@
 decided.
 
 **Fix.** A frozen job that is resumed under a limit, and paused again within 30 s, needs room for a quarter more than its rise for the next
-minute.
+minute. So does any other frozen job under that limit, since one would otherwise take the same room and be paused in its turn.
 
 **Test.** `tests/control/power/test_restless_pauses.py`.
 

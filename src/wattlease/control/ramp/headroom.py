@@ -65,8 +65,12 @@ class RoomUnderLimits:
             if not len(at := raises.servers):
                 break
             inside = self._inventory.within(room.scope)[at]
-            wary = (self._relapsed_at[at] > snapshot.now - WARY_S) & ~snapshot.run[at] & ~first[at]
-            needed_w = np.cumsum(raises.level_w * np.where(wary, MORE_ROOM, 1) * inside)
+            relapsed = self._relapsed_at > snapshot.now - WARY_S
+            relapsed &= self._inventory.within(room.scope)
+            more_w = (MORE_ROOM - 1) * raises.level_w * (inside & ~snapshot.run[at] & ~first[at])
+            needed_w = np.cumsum(raises.level_w * inside + more_w * relapsed[at])
+            # Or another job would take the same room, and be paused in its turn.
+            needed_w += more_w * (relapsed.any() & ~relapsed[at])
             safe_w = room.safe_w - hidden_w(snapshot, raises, room.scope)
             most_w = np.minimum(room.raises_w, safe_w)
             lasting = lasting_count(snapshot, raises, room)
