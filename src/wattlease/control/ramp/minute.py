@@ -175,7 +175,9 @@ class MinuteWindow:
         # Just after a fall, the lowest mean is still to come: it has the last few seconds, and then
         # the new level. So the shorter a dip has been, the further the site may come back from it.
         seconds = np.arange(1, min(len(at), MEAN_S) + 1)
-        swing_w = step_w + climb_w * MEAN_S / 2 / MINUTE_S
+        # That mean is yet to be made, so it is worth the largest step to keep it high.
+        largest_w = LARGEST_STEP * self._limit_w
+        swing_w = max(step_w, largest_w) + (rise_w - largest_w) * MEAN_S / 2 / MINUTE_S
         coming_w = (np.cumsum(level_w[::-1][: len(seconds)]) + MEAN_S * swing_w) / seconds
         top_w = float(min(lines_w.min(), coming_w.min()))
         return max(top_w - self._level_w - self._unlanded_w, 0.0)
