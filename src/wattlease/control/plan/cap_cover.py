@@ -9,7 +9,8 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.failed_caps import COMMON, RiskSums
-from wattlease.control.plan.launches import unlaunched
+from wattlease.control.limits import Limit
+from wattlease.control.plan.launches import launch_room_w, unlaunched
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import failed_cap_chance, lasting_failed_cap_chance
 from wattlease.model.timing import LeaseTime, Ratings
@@ -51,13 +52,18 @@ def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> flo
     return max(cover_w, risk.whole_failures_w + saving_w)
 
 
-def launch_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime, alone: bool) -> float:
-    """That room for the largest launch that is waiting, or 0 if none is.
+def launch_cover_w(view: SiteSnapshot, limit: Limit, at: LeaseTime, alone: bool) -> float:
+    """That room for the largest launch that is waiting and could fit, or 0 if none is.
 
     Resumes can go a few at a time, as earlier caps are proved. A gang is launched all at once.
     With `alone`, it is the room that will be needed once the scope's other caps have been proved.
     """
+    scope = limit.scope
     if not len(servers := np.flatnonzero(unlaunched(view) & view.inventory.within(scope))):
+        return 0.0
+    draws, row = view.draws[servers], view.units.row[servers]
+    rise_w = np.bincount(row, draws.running_w(draws.knee_w) - draws.rest_w)
+    if not len(servers := servers[rise_w[row] <= launch_room_w(view, limit)]):
         return 0.0
     extra_w, row = unproved_w(view, servers, view.cap_w[servers]), view.units.row[servers]
     largest = row == row[np.bincount(row, extra_w)[row].argmax()]

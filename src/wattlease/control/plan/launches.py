@@ -3,12 +3,18 @@
 import numpy as np
 
 from wattlease.control.arrays import Ints, Mask
+from wattlease.control.limits import Limit
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 
 def unlaunched(snapshot: SiteSnapshot) -> Mask:
     return (snapshot.phase == Phase.READY.value) & snapshot.current & ~snapshot.run
+
+
+def launch_room_w(snapshot: SiteSnapshot, limit: Limit) -> float:
+    """No launch that adds more than this can fit, whatever is done to the other jobs."""
+    return limit.target_w - snapshot.inventory.total(snapshot.draws.rest_w, limit.scope)
 
 
 def half_launched(snapshot: SiteSnapshot) -> Mask:

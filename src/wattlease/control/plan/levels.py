@@ -79,7 +79,7 @@ def levels(
     # more shedding to cover them would be a fall beyond the drop, and slow to give back.
     proving = not limit.moving and snapshot.now < limit.due + 2 * snapshot.ratings.cap_check_s
     alone = proving and ramp_limit.has_minute_limit(snapshot.inventory.site)
-    if cover_w := launch_cover_w(snapshot, scope, at, alone):
+    if cover_w := launch_cover_w(snapshot, limit, at, alone):
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
     to_come_w = snapshot.overhead_to_come_w(scope, aim_w)
     aim_w, bounds_w = aim_w - to_come_w, (rise_w - to_come_w, ceiling_w, top_w)
