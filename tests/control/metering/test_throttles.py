@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.control.live import LiveSite
 from tests.control.metering.test_reports import ask
+from tests.control.settling import settle
 from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play, site
 from wattlease.agent.throttle_timer import EARLY_POLL_S, ThrottleTimer
 from wattlease.cli.throttle_text import throttle_summary
@@ -78,7 +79,9 @@ def test_an_untimed_type_gives_only_its_caps_and_the_offer_says_so(pause, least_
     run.world.run_for(20)
     after = ask(run, api.GetOffer(), views.Offer)
     assert throttle_summary(after.throttles) == "gpu: as rated"
-    assert after.firm[0].firm_mw > (0.1 if pause == "default" else 0.15)
+    settle(run.world, run.cluster)  # The probe has lowered the baseline.
+    quick = ask(run, api.GetOffer(), views.Offer).firm[0]
+    assert quick.firm_mw > (0.1 if pause == "default" else 0.15)
 
 
 def test_a_new_job_on_a_timed_type_is_not_held_back_or_tried():
