@@ -29,7 +29,7 @@ from wattlease_lab.scenario.schema import JobGroup
 
 LIFE_S = 300
 KEYS = map(str, count())
-SPEC = JobSpec("work", ("run",), servers=4)
+SPEC = JobSpec("work", ("run",), servers=4, user="ann")
 SECRET, OTHER_SECRET = "a" * 64, "b" * 64
 BOOKING = api.EventRequest("e", 3600, 3600, limit_mw=1)
 
