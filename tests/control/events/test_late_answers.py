@@ -12,21 +12,26 @@ SERVERS = 40
 
 
 def deepest_drop_mw(slowest_s):
-    """The answers to the trigger arrive evenly, the last of them after `slowest_s`."""
+    """The answers to the trigger arrive evenly, the last of them after `slowest_s`.
+
+    It is the drop that is ordered. How much of it shows depends on how soon it is given back.
+    """
     live = LiveSite(SERVERS, jobs=(JobGroup("work", SERVERS, pause="default"),))
     cluster, before_mw = live.cluster, live.power_mw()
     book(live, "r", 0.35 * before_mw)
     live.wait(3)
-    relays, since = frozenset(relay.name for relay in cluster.relays), live.world.calendar()
+    relays = frozenset(relay.name for relay in cluster.relays)
     cluster.network.conditions += [
         NetworkConditions(node=x.name, receivers=relays, distance_s=slowest_s * (1 - n / SERVERS))
         for n, x in enumerate(cluster.servers)
     ]
     live.send(api.CallReserve("r", "call"))
-    live.wait(0.6)
-    cluster.network.conditions.clear()
-    live.wait(5)
-    return before_mw - live.window_mw(since, live.world.calendar()).min()
+    live.world.after(0.6, cluster.network.conditions.clear)
+    lowest_w = live.leader.latest.cap_w.copy()
+    for _ in range(280):
+        live.wait(0.02)
+        lowest_w = lowest_w.clip(max=live.leader.latest.cap_w)
+    return before_mw - live.leader.latest.draws.running_w(lowest_w).sum() / 1e6
 
 
 @pytest.mark.slow

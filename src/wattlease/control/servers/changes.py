@@ -121,6 +121,14 @@ class Changes:
             self._cap_w[at], self._running[at] = cap_w[at], running[at]
         self._silent, self._last_w = standing.silent, level_w
 
+    def checked_too_early(self, standing: Standing) -> Mask | bool:
+        """Its agent checks a throttle after the rated time, and its type is known to be slower."""
+        if not self._inventory.lags_s:
+            return False
+        check_s, lag_s = self._ratings.throttle_check_s, self._inventory.throttle_lag_s
+        told_s = (1 + np.ceil(lag_s / check_s)) * check_s + self._timing.relay_s
+        return (lag_s > 0) & (standing.heard < self.at + told_s)
+
     def failing(self, standing: Standing, low_w: Floats, draw_w: Floats) -> Mask:
         """Its cap has failed, and not been seen to work since. A pause or a raise only hides it."""
         over = standing.flagged(leases.OVER_CAP | leases.STUCK)

@@ -132,9 +132,14 @@ class ServerConditions(NamedTuple):
 
     @classmethod
     def of(
-        cls, standing: Standing, failing: Mask, allocations: FrozenAllocations, table: ServerTable
+        cls,
+        standing: Standing,
+        failing: Mask,
+        early: Mask | bool,
+        allocations: FrozenAllocations,
+        table: ServerTable,
     ) -> "ServerConditions":
-        """`failing` are the servers whose caps have failed."""
+        """`failing` are the servers whose caps have failed. `early` may blame a throttle."""
         off, has_job, phase = standing.off, standing.has_job, standing.phase
         # With no reading, anything may be running there.
         may_draw = has_job | (table.readings["draw_w"] == 0)
@@ -154,12 +159,13 @@ class ServerConditions(NamedTuple):
         if allocations.in_roll_call:
             # The replaced history may have left it in maintenance or in shadow mode.
             failing = failing | ((table.readings["term"] == 0) & ~off & ~allocations.dead)
+        ignored = standing.flagged(leases.OVER_THROTTLE) > early
         return cls(
             capless=failing | blind,
             blind=blind,
             still=(off | ~at_work | ~has_job) & ~blind,
             dark=(off & table.switches.dark) | standing.kept_off,
-            unthrottled=blind | standing.flagged(leases.NO_THROTTLE | leases.OVER_THROTTLE),
+            unthrottled=blind | standing.flagged(leases.NO_THROTTLE) | ignored,
         )
 
 

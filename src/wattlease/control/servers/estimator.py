@@ -155,7 +155,8 @@ class Estimator:
             shown = shown.after(standing, table, unwatched, wants.most.high_w, self._site)
             wants = wants.with_shown(shown, self._inventory.peak_w)
         failing = self._changes.failing(standing, wants.seen.low_w, table.readings["draw_w"])
-        conditions = ServerConditions.of(standing, failing, allocations, table)
+        early = self._changes.checked_too_early(standing)
+        conditions = ServerConditions.of(standing, failing, early, allocations, table)
         if last and last.hold_for(wants, conditions, self._inventory):
             return last
         return DrawModels(wants, conditions, allocations, self._inventory)
