@@ -63,6 +63,8 @@ def test_a_site_change_sheds_nothing_for_a_silent_hall(key):
 
 def test_leases_that_ended_while_there_was_no_leader_count_as_ended():
     live = gentle_site(halls=2)
+    # Until then, a lease from before the site's first leader could be left.
+    live.wait(max(live.cluster.site.longest_grace_s + 10 - live.world.now, 0))
     answer = live.event("e", 100, hold_s=10, drop_mw=0.02)
     live.wait(10)
     silence_hall(live, "0")
