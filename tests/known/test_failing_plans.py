@@ -19,7 +19,6 @@ from wattlease_lab.backends.simulated.run import Run
 
 PLANS = sorted(Path(__file__).with_name("plans").glob("*.json.xz"))
 BROKEN = {
-    "large-519851903": {"ramp book"},
     "mixed-134276699": {"target"},
     "slow-rounds-491636263": {"load"},
 }

@@ -63,7 +63,7 @@ def test_an_offer_is_kept_though_a_server_was_released_by_force():
         released = live.cluster.servers[0]
         released.agent.kill()
         released.guard.kill()
-        released.oracle.check = lambda _: None  # No lease binds it any more.
+        released.oracle.check = lambda *_: None  # No lease binds it any more.
         live.cluster.plant.physics.reset(0)
         live.wait(30)
         event = live.take_floor("e", 20, hold_s=10)

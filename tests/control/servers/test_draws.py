@@ -52,6 +52,7 @@ def test_a_throttle_that_has_no_effect_gives_no_more_than_the_cap():
 def test_a_frozen_job_counts_at_a_tenth_until_it_is_seen_at_rest():
     (draws, _), still = drawn(0), np.arange(COUNT) % 2 == 0
     tenth_w = IDLE_W + 0.1 * (draws.running_w(KNEE_W * EACH) - IDLE_W)
+    draws = replace(draws, floor_w=(IDLE_W + 0.1 * (KNEE_W - IDLE_W)) * EACH)
     frozen_w = replace(draws, still=still).level_w(KNEE_W * EACH, ~EVERYONE)
     assert frozen_w == pytest.approx(np.where(still, IDLE_W, tenth_w))
     assert draws.occupied_w(KNEE_W * EACH, ~EVERYONE) == pytest.approx(IDLE_W)
