@@ -252,3 +252,16 @@ def test_a_probe_is_not_said_to_keep_a_limit():
         said.add(run.cluster.leader().core.leader.governor.doing.split(":")[0])
     assert any(each.startswith("measuring") for each in said)
     assert "to keep a limit" not in said
+
+
+def test_a_type_is_timed_though_one_server_of_every_probe_tells_nothing(monkeypatch):
+    begin, begun = ThrottleTimer.begin, []
+
+    def all_but_each_sixth(timer, *terms):
+        begun.append(timer)
+        if len(begun) % 6:
+            begin(timer, *terms)
+
+    monkeypatch.setattr(ThrottleTimer, "begin", all_but_each_sixth)
+    [view] = throttles(started(70))
+    assert (view.lag_s, view.left) == (0, 0)

@@ -15,6 +15,8 @@ from wattlease.model.lever import TIMED_SHARE, is_worth_timing
 
 LONGEST_S = 9.0
 """An agent has a result by then, unless it has given up."""
+STRAGGLERS_S = 2.0
+"""A last try waits this long after its first result, as an agent tells its own for only 5 s."""
 AGAIN_S = 1800.0
 """A whole type can lose its throttle at once, as by a driver's update, so it is used this often."""
 MOST_SERVERS = 8
@@ -44,6 +46,8 @@ class ThrottleProber:
         told = (view.envelope.server_table.readings["throttle_s"] >= 0) | ~view.controlled
         count = len(self.speeds.timed_at)
         over = np.bincount(types[self.throttled], minlength=count) > 0
+        if (self.throttled & told & ~self._tries.allowed(view.now)[types]).any():
+            self._until = min(self._until, view.now + STRAGGLERS_S)
         if free and view.now < self._until:
             over &= np.bincount(types[self.throttled & ~told], minlength=count) == 0
         self.speeds.watch(view, self.throttled, over)
