@@ -263,5 +263,5 @@ def test_a_type_is_timed_though_one_server_of_every_probe_tells_nothing(monkeypa
             begin(timer, *terms)
 
     monkeypatch.setattr(ThrottleTimer, "begin", all_but_each_sixth)
-    [view] = throttles(started(70))
+    [view] = throttles(started(70, pause="freeze"))
     assert (view.lag_s, view.left) == (0, 0)
