@@ -278,16 +278,18 @@ def test_a_raise_just_before_every_controller_is_lost_does_not_put_off_the_fall(
     assert live.power_mw() <= held_mw - LIMIT_MW / 2 * 5 / 60
 
 
-def test_a_pause_makes_room_for_a_rise_only_once_it_has_landed():
+def test_a_throttle_makes_room_for_a_rise_only_once_it_has_landed():
     jobs = (JobGroup("work", 20, pause="step", pause_s=8),)
     live = gentle_site(mw_per_min=0.04, jobs=jobs)
     live.wait(80)
     minute, view = live.leader.ramp.book.minute, live.snapshot()
     minute.follow(view)
     room_w = minute.room_w(0.0, view.now)
-    live.leader.server_table.order(np.arange(3), view.cap_w[:3], np.zeros(3, bool), view.now)
+    live.leader.server_table.order(np.arange(3), view.floor_w[:3], np.ones(3, bool), view.now)
     minute.follow(view := live.snapshot())
-    assert minute.room_w(0.0, view.now) == pytest.approx(room_w, abs=100)
+    # The three count as modelled now, and no longer as read. Their fall would be over 13 kW.
+    misread_w = abs(view.estimate_w[:3].sum() - view.likely.running_w(view.most_cap_w)[:3].sum())
+    assert minute.room_w(0.0, view.now) == pytest.approx(room_w, abs=float(misread_w) + 10)
 
 
 def on_first_throttle(live, fault):
