@@ -177,7 +177,10 @@ class EnvelopeOracle:
         draws_w = self._draws_w[steps] - copying_w
         # Neither look has a job that was launched and gone again between the two.
         between_w = self._raised_cap_w * ~(before.view.top_run | after.view.top_run)
-        high_w = np.max([before.high_w, after.high_w, between_w], axis=0) * (1 + self._error)
+        # Nor the moment at which a raise met a throttle that was still biting, and began it anew.
+        met = (self._raised_cap_w > 0) & before.view.throttled & ~before.view.verified
+        met_w = after.view.envelope.changes.was_w * met
+        high_w = np.max([before.high_w, after.high_w, between_w, met_w], axis=0) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
         totals_w = (draws_w @ self._members_of(self._snapshot.inventory.scopes)).max(axis=0)
         ordered_w = before.totals_w + _raised_between_w(before.view, after.view, self._raised_cap_w)
