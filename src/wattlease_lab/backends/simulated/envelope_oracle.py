@@ -178,8 +178,8 @@ class EnvelopeOracle:
         # Neither look has a job that was launched and gone again between the two.
         between_w = self._raised_cap_w * ~(before.view.top_run | after.view.top_run)
         # Nor the moment at which a raise met a throttle that was still biting, and began it anew.
-        met = (self._raised_cap_w > 0) & before.view.throttled & ~before.view.verified
-        met_w = after.view.envelope.changes.was_w * met
+        changes = after.view.envelope.changes
+        met_w = changes.was_w * ((changes.rose_at >= before.view.now) & ~before.view.verified)
         high_w = np.max([before.high_w, after.high_w, between_w, met_w], axis=0) * (1 + self._error)
         self._hold("a server's high", draws_w.max(axis=0), high_w)
         totals_w = (draws_w @ self._members_of(self._snapshot.inventory.scopes)).max(axis=0)
