@@ -231,6 +231,7 @@ def test_a_freezer_that_a_dead_slicer_has_left_is_thawed(sliced, by):
 def test_a_task_that_runs_its_own_sshd_is_sliced_by_signals_which_leave_that_awake(sliced):
     sshd = sliced.task("printf sshd >/proc/$$/comm; echo $$; sleep 1000; :")
     [work] = eventually(sshd.children)
+    eventually(lambda: work.name() == "sleep")  # Until its exec, it has its parent's name.
     brake = sliced.brake()
     eventually(lambda: brake.hold(True, True) and work.status() == psutil.STATUS_STOPPED)
     assert not sliced.frozen() and sshd.status() != psutil.STATUS_STOPPED
