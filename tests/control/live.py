@@ -24,9 +24,16 @@ DAY_S = 86_400
 class LiveSite:
     @WARM_SITES.once
     def __init__(
-        self, servers=20, sections=None, parts=PRODUCTION, changeable=False, control=None, **tables
+        self,
+        servers=20,
+        sections=None,
+        parts=PRODUCTION,
+        changeable=False,
+        control=None,
+        scopes=(),
+        **tables,
     ):
-        run = Run(SimPlan(site(servers, **tables)), parts)
+        run = Run(SimPlan(site(servers, **tables), scopes=scopes), parts)
         self.world, self.cluster = run.world, run.cluster
         if changeable:
             self.cluster.site = replace(addressed(self.cluster.site), control=control)

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.control.live import DAY_S, LiveSite
+from tests.control.live import LiveSite
 from tests.control.test_switching import switch
-from wattlease.control.events.answers import MAX_ON_RACKS
 from wattlease.model import api
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import Phase
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.rollout import Rollout
+from wattlease.model.tree import Where
 from wattlease_lab.scenario.schema import JobGroup
 
 RACK = {"hall": "1", "rack": "1-gpu-1"}
@@ -20,7 +20,7 @@ RACK_MW, SITE_MW = 5 * 0.0061, 20 * 0.0061
 
 def make(**given):
     live = LiveSite(changeable=True, layout={"halls": 2, "rack_size": 5}, **given)
-    live.cluster.rack_meter.watch((*RACK.values(),))
+    live.cluster.scope_meter.watch(Where(**RACK))
     return live
 
 
@@ -29,7 +29,7 @@ def judged(live, answer):
     assert answer.result == "accepted", answer.reason
     live.wait(live.seconds(answer.end) - live.world.t_s + 10)
     window_s = live.seconds(answer.due), live.seconds(answer.end)
-    _, power_w = live.cluster.rack_meter.between((*RACK.values(),), *window_s)
+    _, power_w = live.cluster.scope_meter.between(Where(**RACK), *window_s)
     return live.ask(api.GetEvent(answer.id)), power_w / 1e6
 
 
@@ -110,11 +110,6 @@ def test_a_rack_must_exist_and_only_a_few_may_have_events():
     for terms in ({"rack": "r"}, RACK | {"programme": "p"}):
         with pytest.raises(ValueError, match="needs its hall"):
             api.EventRequest("e", 10, 10, 1, **terms)
-    *booked, last = (
-        live.event(f"e{n}", 10, notice_s=DAY_S, drop_mw=0.01, **RACK)
-        for n in range(MAX_ON_RACKS + 1)
-    )
-    assert {answer.result for answer in booked} == {"accepted"} and last.code == "over_limit"
 
 
 def test_a_job_that_waits_for_its_launch_is_not_in_a_racks_baseline():

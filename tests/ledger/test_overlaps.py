@@ -59,7 +59,9 @@ def test_where_all_is_given_each_programme_and_each_firing_has_what_it_was_owed(
         for claim, credit in zip(claims, credited(claims), strict=True):
             got[claim.programme] += credit
             assert claim.programme != FIRINGS or credit >= claim.owed - ROUNDING, claims
-        sold = [(x.hall, x.owed, x.programme) for x in claims if x.programme not in (None, FIRINGS)]
+        sold = [
+            (x.scope, x.owed, x.programme) for x in claims if x.programme not in (None, FIRINGS)
+        ]
         # With one buyer of drops, a limit that was accepted first claims first.
         limits = got[None] * (len(got.keys() - {None}) == 1)
         for programme, owed in owed_together(sold).items():

@@ -13,6 +13,9 @@ from wattlease.cli.terminal import Exit, Format, console, facts, print_json, sho
 if TYPE_CHECKING:
     from wattlease.model.site import Site
     from wattlease.model.swing_views import LeaderlessFall
+    from wattlease.model.tree import Scope
+
+RATINGS_SHOWN = 20
 
 
 def command(
@@ -63,6 +66,24 @@ def _fall_from_peak(site: "Site") -> "LeaderlessFall":
     return LeaderlessFall.of(site.over_safe_caps_w, site, site.ratings)
 
 
+def _scope_rows(site: "Site") -> list[tuple[object, ...]]:
+    """Every feed and rated hall, and of the rated rows and racks those with the least to spare."""
+
+    def load(scope: "Scope") -> float:
+        return site.draws_in(scope.where).safe_w / (scope.rating_w or 1.0)
+
+    shown = [x for x in site.scopes if x.kind == "feed" or (x.kind == "hall" and x.rating_w)]
+    inner = [x for x in site.scopes if x.kind in ("row", "rack") and x.rating_w]
+    rows: list[tuple[object, ...]] = []
+    for scope in (*shown, *sorted(inner, key=load, reverse=True)[:RATINGS_SHOWN]):
+        servers, *totals_w = site.draws_in(scope.where)
+        totals = (x and f"{x / 1e3:,.1f} kW" for x in (*totals_w, scope.rating_w))
+        rows.append((scope.title, servers, *totals))
+    if more := len(inner[RATINGS_SHOWN:]):
+        rows.append((f"{more:,} more, with more to spare", *[""] * 4))
+    return rows
+
+
 def _describe(site: "Site") -> None:
     counts = Counter((server.hall, server.type) for server in site.servers)
     rows = []
@@ -73,6 +94,8 @@ def _describe(site: "Site") -> None:
     daemons = f"{len(site.controllers)} controllers, {len(site.relays)} relays"
     screen = console()
     screen.print(table(("hall", "type", "servers", "at safe caps", "at peak"), rows), "")
+    if scopes := _scope_rows(site):
+        screen.print(table(("scope", "servers", "at safe caps", "at peak", "rating"), scopes), "")
     screen.print(
         facts(
             ("site", site.name),

@@ -20,7 +20,16 @@ from wattlease.cli.event_text import (
     render_preview,
     render_timed_event,
 )
-from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, RackOption, fresh_id, name
+from wattlease.cli.options import (
+    HallOption,
+    IdOption,
+    ProgrammeOption,
+    RackOption,
+    ScopeOption,
+    fresh_id,
+    name,
+    where,
+)
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
 
 if TYPE_CHECKING:
@@ -67,6 +76,7 @@ def submit(
     at: At = None,
     hall: HallOption = None,
     rack: RackOption = None,
+    scope: ScopeOption = None,
     programme: ProgrammeOption = None,
     mandatory: Mandatory = False,
     id: IdOption = None,
@@ -78,7 +88,10 @@ def submit(
 
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
     request = terms.request(
-        fresh_id("event") if id is None else name("--id", id), hall, programme, mandatory, rack
+        fresh_id("event") if id is None else name("--id", id),
+        where(hall, rack, scope),
+        programme,
+        mandatory,
     )
     with connect(config, undecided=_may_have_been("accepted", request.id)) as client:
         if id is None and at is None:
@@ -118,6 +131,7 @@ def preview(
     at: At = None,
     hall: HallOption = None,
     rack: RackOption = None,
+    scope: ScopeOption = None,
     programme: ProgrammeOption = None,
     mandatory: Mandatory = False,
     output: FormatOption = Format.TEXT,
@@ -125,7 +139,7 @@ def preview(
 ) -> None:
     """Show whether an event would be accepted (else exit 3), and its cost. Books nothing."""
     terms = TypedTerms(within=within, hold=hold, drop=drop, limit=limit, baseline=baseline, at=at)
-    request = terms.request(fresh_id("preview"), hall, programme, mandatory, rack)
+    request = terms.request(fresh_id("preview"), where(hall, rack, scope), programme, mandatory)
     with connect(config) as client:
         answer = client.preview_event(request)
     show(answer, output, partial(render_preview, request))

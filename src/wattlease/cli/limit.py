@@ -14,12 +14,14 @@ from wattlease.cli.event_terms import megawatts
 from wattlease.cli.options import (
     HallOption,
     IdOption,
+    ScopeOption,
     fresh_id,
     in_options,
     instant,
     name,
     positive,
     quantity,
+    where,
 )
 from wattlease.cli.reserve_text import OVER
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, show, warn
@@ -65,6 +67,7 @@ def _with_terms(
         default: Annotated[str | None, _power(help="The limit if the sender is silent.")] = None,
         after: Annotated[str | None, _time(help="The silence that brings the default.")] = None,
         hall: HallOption = None,
+        scope: ScopeOption = None,
         id: IdOption = None,
         output: FormatOption = Format.TEXT,
         config: ConfigOption = None,
@@ -79,7 +82,7 @@ def _with_terms(
             "deadline_s": positive(quantities.seconds, "--within", within),
             "start": None if start is None else instant("--from", start),
             "end": None if until is None else instant("--until", until),
-            "hall": None if hall is None else name("--hall", hall),
+            **where(hall, None, scope)._asdict(),
             "default_mw": megawatts("--default", default),
             "silence_s": None if after is None else positive(quantities.seconds, "--after", after),
         }

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from wattlease.cli.event_text import VERDICT_STYLE, order_sentence
 from wattlease.cli.reserve_text import OVER
 from wattlease.cli.terminal import facts, stack, styled, table
-from wattlease.cli.wording import duration, moment, power, wall_clock
+from wattlease.cli.wording import duration, moment, place, place_facts, power, wall_clock
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -22,7 +22,7 @@ Facts = Iterator[tuple[str, object]]
 def standing_row(standing: "StandingLimitView") -> tuple[object, ...]:
     request, until = standing.request, wall_clock(standing.end) if standing.end else "no end"
     terms = power(standing.owed_mw), power(request.floor_mw), duration(request.deadline_s), until
-    return standing.id, standing.state, request.hall or "site", *terms, _verdict(standing)
+    return standing.id, standing.state, place(request) or "site", *terms, _verdict(standing)
 
 
 def table_of(standing: "list[StandingLimitView]") -> "tuple[RenderableType, ...]":
@@ -78,7 +78,7 @@ def _asked(standing: "StandingLimitView") -> Facts:
         "obeys",
         f"any limit down to {power(request.floor_mw)} within {duration(request.deadline_s)}",
     )
-    yield "hall", request.hall
+    yield from place_facts(request) if place(request) else ()
     end = f" to {moment(standing.end)}" if standing.end else ", with no end"
     yield "period", moment(standing.start) + end
     default = (

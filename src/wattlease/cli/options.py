@@ -4,17 +4,23 @@ import re
 import secrets
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from wattlease.cli.terminal import fail
 from wattlease.config import quantities
 
+if TYPE_CHECKING:
+    from wattlease.model.tree import Where
+
 RackOption = Annotated[
     str | None, typer.Option("--rack", help="One rack of that hall, as a trial.")
 ]
 HallOption = Annotated[str | None, typer.Option("--hall", help="One hall, not the whole site.")]
+ScopeOption = Annotated[
+    str | None, typer.Option("--scope", metavar="NAME", help="One feed, hall, row or rack.")
+]
 ProgrammeOption = Annotated[
     str | None,
     typer.Option("--programme", metavar="NAME", help="Drops of different programmes add up."),
@@ -100,3 +106,14 @@ def in_options(message: str, options: dict[str, str]) -> str:
     cause, _, place = message.partition(" - at `$.")
     words = f"{place.rstrip('`')}: {cause.replace('`float`', 'a number')}" if place else cause
     return re.sub(r"[a-z_.]+", lambda word: options.get(word[0], word[0]), words)
+
+
+def where(hall: str | None, rack: str | None, scope: str | None) -> "Where":
+    from wattlease.model.tree import Where
+
+    if rack is not None and scope is not None:
+        fail("give at most one of --rack and --scope")
+    if rack is not None and hall is None:
+        fail("say which hall the rack is in, with --hall")
+    typed = zip(("--hall", "--rack", "--scope"), (hall, rack, scope), strict=True)
+    return Where(*(None if text is None else name(option, text) for option, text in typed))

@@ -8,7 +8,15 @@ import typer
 
 from wattlease.cli import paging
 from wattlease.cli.connection import TIMEOUT_S, ConfigOption, connect
-from wattlease.cli.options import HallOption, IdOption, ProgrammeOption, fresh_id, name
+from wattlease.cli.options import (
+    HallOption,
+    IdOption,
+    ProgrammeOption,
+    ScopeOption,
+    fresh_id,
+    name,
+    where,
+)
 from wattlease.cli.schedule_text import HEADINGS, render_answer, render_schedule, schedule_row
 from wattlease.cli.setup import explaining_errors
 from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show, warn
@@ -16,6 +24,7 @@ from wattlease.cli.terminal import Exit, Format, FormatOption, fail, plain, show
 if TYPE_CHECKING:
     from wattlease.model.schedule_views import ScheduleView
     from wattlease.model.schedules import ScheduleRequest
+    from wattlease.model.tree import Where
 
 app = typer.Typer(
     help="Book, replace and cancel schedules of limits or drops.", no_args_is_help=True
@@ -33,13 +42,16 @@ def submit(
     file: File,
     zone: Zone = None,
     hall: HallOption = None,
+    scope: ScopeOption = None,
     programme: ProgrammeOption = None,
     id: IdOption = None,
     output: FormatOption = Format.TEXT,
     config: ConfigOption = None,
 ) -> None:
     """Book every interval, or none (exit 3). Either way it says what is feasible in each."""
-    request = _request(fresh_id("schedule") if id is None else id, file, zone, hall, programme)
+    request = _request(
+        fresh_id("schedule") if id is None else id, file, zone, where(hall, None, scope), programme
+    )
     with connect(
         config, undecided=_may_have_been_accepted(request.id), timeout_s=_wait_s()
     ) as client:
@@ -52,6 +64,7 @@ def preview(
     file: File,
     zone: Zone = None,
     hall: HallOption = None,
+    scope: ScopeOption = None,
     programme: ProgrammeOption = None,
     replacing: Annotated[
         str | None, typer.Option(metavar="ID", help="In place of this one.")
@@ -60,7 +73,9 @@ def preview(
     config: ConfigOption = None,
 ) -> None:
     """Show what is feasible in each interval. Books nothing, and exits 3 if any is infeasible."""
-    request = _request(replacing or fresh_id("preview"), file, zone, hall, programme)
+    request = _request(
+        replacing or fresh_id("preview"), file, zone, where(hall, None, scope), programme
+    )
     with connect(config, timeout_s=_wait_s()) as client:
         if replacing:
             request = _in_place_of(client.schedule(request.id), request)
@@ -78,7 +93,7 @@ def replace(
     config: ConfigOption = None,
 ) -> None:
     """Put this file in place of all that is still to come. If refused (exit 3), nothing changes."""
-    request = _request(id, file, zone, None, None)
+    request = _request(id, file, zone, where(None, None, None), None)
     with connect(config, undecided=_may_have_been_accepted(id), timeout_s=_wait_s()) as client:
         view = client.submit_schedule(_in_place_of(client.schedule(request.id), request))
     _show_answer(view, output)
@@ -136,7 +151,7 @@ def report(
 
 
 def _request(
-    id: str, file: Path, zone: str | None, hall: str | None, programme: str | None
+    id: str, file: Path, zone: str | None, place: "Where", programme: str | None
 ) -> "ScheduleRequest":
     from wattlease.config.schedule_file import read_schedule
     from wattlease.config.sheet_times import named_zone
@@ -149,7 +164,8 @@ def _request(
     return ScheduleRequest(
         name("the id", id),
         intervals,
-        hall=None if hall is None else name("--hall", hall),
+        hall=place.hall,
+        scope=place.scope,
         programme=None if programme is None else name("--programme", programme),
     )
 
@@ -157,8 +173,10 @@ def _request(
 def _in_place_of(old: "ScheduleView", request: "ScheduleRequest") -> "ScheduleRequest":
     from msgspec import structs
 
-    hall, programme = request.hall or old.hall, request.programme or old.programme
-    return structs.replace(request, revision=old.revision + 1, hall=hall, programme=programme)
+    if not (request.hall or request.scope):
+        request = structs.replace(request, hall=old.hall, rack=old.rack, scope=old.scope)
+    programme = request.programme or old.programme
+    return structs.replace(request, revision=old.revision + 1, programme=programme)
 
 
 def _wait_s() -> float:

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from wattlease.cli.event_text import VERDICT_STYLE
 from wattlease.cli.terminal import facts, stack, styled, table
-from wattlease.cli.wording import at_most, duration, power, wall_clock
+from wattlease.cli.wording import at_most, duration, place_facts, power, wall_clock
 
 if TYPE_CHECKING:
     from rich.console import RenderableType
@@ -26,7 +26,7 @@ def schedule_row(view: "ScheduleView") -> tuple[object, ...]:
 def _facts(view: "ScheduleView") -> "RenderableType":
     return facts(
         ("id", view.id),
-        ("hall", view.hall or "all of them"),
+        *place_facts(view),
         ("programme", view.programme),
         ("state", view.state),
         ("revision in force", view.revision_in_force),

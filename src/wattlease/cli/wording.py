@@ -2,6 +2,10 @@
 
 from datetime import date, datetime
 from decimal import ROUND_DOWN, ROUND_HALF_EVEN, ROUND_UP, Context, Decimal
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from wattlease.model.tree import Placed
 
 
 def power(value_mw: float | None, rounding: str = ROUND_HALF_EVEN) -> str | None:
@@ -55,5 +59,12 @@ def counts(by_name: dict[str, int]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in by_name.items() if count) or "none"
 
 
-def place(hall: str | None, rack: str | None) -> str | None:
-    return f"rack {rack} of {hall}" if rack else hall
+def place(it: "Placed") -> str | None:
+    """None for the whole site."""
+    return f"rack {it.rack} of {it.hall}" if it.rack else it.scope or it.hall
+
+
+def place_facts(it: "Placed") -> tuple[tuple[str, str | None], ...]:
+    if it.scope:
+        return ("hall", it.hall), ("scope", it.scope)
+    return ("hall", it.hall or "all of them"), ("rack", it.rack or None)

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, replace
 
-from wattlease.control.scopes import WHOLE_SITE
 from wattlease.model.switching import PromiseKind
 from wattlease.model.timing import NEVER, LeaseTime, Ratings, Timing
 
@@ -28,6 +27,10 @@ def quick_s(timing: Timing, ratings: Ratings) -> float:
 def reread_s(timing: Timing, ratings: Ratings) -> float:
     """How long a leader may wait for a reading that shows a job to have left its server."""
     return timing.renew_s + ratings.meter_lag_s + timing.failover_s
+
+
+def title_of(kind: PromiseKind, name: str) -> str:
+    return f"{kind} {name!r}"
 
 
 @dataclass(frozen=True)
@@ -61,8 +64,6 @@ class Limit:
     """False for the copy through which the governor pursues `ordered_w`."""
     moving: bool = False
     """It is of a standing limit, so no event has its id, and it may be replaced at any time."""
-    rack_hall: int | None = None
-    """If its scope is a rack: the hall in which that lies."""
     amended_s: float | None = None
     """If an amendment gave it its target or its deadline: how long before that deadline."""
     shed_w: float = 0.0
@@ -76,11 +77,6 @@ class Limit:
     """It is a drop and no limit, so a reserve's firing comes on top of it."""
     firm: bool = True
     """False for a mandatory order with nothing promised, whose target is only its scope's peak."""
-
-    @property
-    def outer(self) -> int:
-        """Its scope, or the hall of its rack. Arrays by scope have no place for racks."""
-        return self.scope if self.rack_hall is None else self.rack_hall
 
     @property
     def kind(self) -> PromiseKind:
@@ -102,7 +98,7 @@ class Limit:
 
     @property
     def title(self) -> str:
-        return f"{self.kind} {self.id!r}"
+        return title_of(self.kind, self.id)
 
     @property
     def key(self) -> tuple[str, float]:
@@ -113,13 +109,6 @@ class Limit:
     def identity(self) -> LimitId:
         """It stays the same when the calendar moves, and names the limit's running state."""
         return self.id, self.revision, self.part
-
-    def covers(self, hall: int) -> bool:
-        return self.outer in (WHOLE_SITE, hall)
-
-    def meets(self, scope: int) -> bool:
-        """Whether it has servers in common with the site or a hall."""
-        return scope == WHOLE_SITE or self.covers(scope)
 
 
 def with_pursuits(limits: list[Limit]) -> list[Limit]:

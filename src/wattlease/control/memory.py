@@ -111,8 +111,8 @@ class Memory:
         self.inherited_starts: tuple[GrantedStart, ...] = tuple(
             x for x in logged.starts if x.request.workload in inventory.workload_index
         )
-        halls = None, *inventory.site.halls
-        self.inherited_offers = tuple(x for x in logged.offers if x.hall in halls)
+        known = {inventory.scopes.names(scope).name for scope in inventory.scopes.recorded}
+        self.inherited_offers = tuple(x for x in logged.offers if x.hall in known)
         self.inherited_catch_ups = tuple(logged.catch_ups or ())
 
     def act_for(self, event: str, more: Preparations) -> None:

@@ -44,6 +44,8 @@ def _check_supported(request: api.Request) -> None:
         )
     if isinstance(terms, api.EventRequest | api.GetOffer) and terms.rack:
         raise ProblemError("invalid", "a fleet has no racks: ask one of its sites")
+    if isinstance(terms, api.EventRequest | api.GetOffer) and terms.scope:
+        raise ProblemError("invalid", "a fleet has no feeds or rows: ask one of its sites")
     if isinstance(terms, api.EventRequest) and terms.mandatory:
         raise ProblemError("invalid", "a fleet takes no mandatory orders: send one to each site")
 
@@ -195,7 +197,7 @@ class FleetHandler(FleetLedgerHandler):
 
     def _read(self, request: api.Request, now: LeaseTime) -> object:
         if isinstance(request, api.GetPower):
-            if request.hall is not None:
+            if request.hall is not None or request.rack or request.scope:
                 raise ProblemError("not_found", "a fleet has no halls")
             recent = self._leader.recorder.recent
             return list(islice(recent, max(len(recent) - max(request.seconds, 0), 0), None))

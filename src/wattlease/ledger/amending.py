@@ -61,7 +61,7 @@ def amended(
     request = _terms(old.request, amendment)
     new = replace(old, request=request, revision=amendment.revision)
     new.start = amendment.start or old.start
-    new.stacked_w = OtherProgrammes(request, live).after_amendment_w(old, new, now)
+    new.stacked_w = OtherProgrammes(request, live, old.position).after_amendment_w(old, new, now)
     new.target_w = request.target_w(old.baseline_w) - new.stacked_w
     if now >= old.due:
         _amend_open(old, new, amendment, now, sent or now)

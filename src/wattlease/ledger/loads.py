@@ -28,7 +28,7 @@ class FreeSpan(Struct, frozen=True, array_like=True, gc=False):
 
 class LoggedHolds(Struct, frozen=True):
     halls: dict[str, list[FreeSpan]] = {}
-    """Each hall that is held down, with its last free spans."""
+    """Each hall that is held down, and each of its feeds, with its last free spans."""
     site: list[FreeSpan] = []
 
 

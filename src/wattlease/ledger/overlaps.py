@@ -1,6 +1,6 @@
 """Sharing out a drop among overlapping events and firings, so that each watt-hour is claimed once.
 
-They claim in three turns. In each, halls go before the site.
+They claim in three turns. In each, a scope goes before those that it lies in.
 
 1. What adds up: each programme its deepest drop, and each firing its own.
 2. Each event the rest of what it owed, in order of acceptance.
@@ -20,7 +20,8 @@ from wattlease.ledger.programmes import FIRINGS
 class DropClaim(NamedTuple):
     """An event whose window is open, at one moment. Powers are in any one unit."""
 
-    hall: str | None
+    scope: str | None
+    """A feed or a hall, or None for the site."""
     drop: float
     """How far its scope is under what it drew with nothing held down."""
     owed: float
@@ -29,12 +30,18 @@ class DropClaim(NamedTuple):
     """None for a limit, which adds to nothing."""
     most: float = inf
     """For a firing: how far power is under the level from which its own share counts."""
+    within: tuple[str, ...] = ()
+
+    @property
+    def around(self) -> tuple[str | None, ...]:
+        """The scopes that its own lies in."""
+        return () if self.scope is None else (*self.within, None)
 
 
 class Claimant(NamedTuple):
     """An event at a run of moments."""
 
-    hall: str | None
+    scope: str | None
     drop: Floats
     owed_drop: Floats
     """NaN outside its window."""
@@ -45,7 +52,7 @@ def shared(claimants: list[Claimant]) -> list[Floats]:
     shares = [np.zeros(len(each.drop)) for each in claimants]
     for moment in range(len(claimants[0].drop) if claimants else 0):
         present = {
-            n: DropClaim(each.hall, each.drop[moment], each.owed_drop[moment])
+            n: DropClaim(each.scope, each.drop[moment], each.owed_drop[moment])
             for n, each in enumerate(claimants)
             if np.isfinite(each.owed_drop[moment])
         }
@@ -57,13 +64,14 @@ def shared(claimants: list[Claimant]) -> list[Floats]:
 def credited(claims: list[DropClaim]) -> list[float]:
     """What each has delivered. `claims` is in order of acceptance."""
     book = _Book(claims)
-    order = sorted(range(len(claims)), key=lambda n: claims[n].hall is None)
+    order = sorted(range(len(claims)), key=lambda n: -len(claims[n].around))
     added = _adding_up(claims)
     for n in order:
         book.credit(n, up_to=added.get(n, 0.0))
     for n in order:
         book.credit(n, up_to=claims[n].owed)
-    for n in reversed([n for n in order if claims[n].hall is None] or order):
+    claimed = {each.scope for each in claims}
+    for n in reversed([n for n in order if claimed.isdisjoint(claims[n].around)]):
         book.credit(n, up_to=inf)
     return book.credits
 
@@ -75,10 +83,10 @@ def _adding_up(claims: list[DropClaim]) -> dict[int, float]:
     if len(programmes) < 2 and FIRINGS not in programmes:
         return {}
     added, so_far = {}, defaultdict[tuple[str | None, str | None], float](float)
-    for n in sorted(sold, key=lambda n: (claims[n].hall is None, -claims[n].owed)):
-        hall, _, owed, programme, _ = claims[n]
-        added[n] = owed if programme == FIRINGS else max(owed - so_far[programme, hall], 0.0)
-        for scope in {hall, None}:
+    for n in sorted(sold, key=lambda n: (-len(claims[n].around), -claims[n].owed)):
+        own, _, owed, programme, *_ = claims[n]
+        added[n] = owed if programme == FIRINGS else max(owed - so_far[programme, own], 0.0)
+        for scope in (own, *claims[n].around):
             so_far[programme, scope] += added[n]
     return added
 
@@ -92,19 +100,20 @@ class _Book:
         self.credits = [0.0] * len(claims)
         self._drops = np.array([each.drop for each in claims], float)
         self._left = self._drops.copy()
-        halls = np.array([each.hall for each in claims], object)
-        self._in = {hall: halls == hall for hall in {None, *halls}}
-        self._site_has_claimed = False
+        scopes = np.array([each.scope for each in claims], object)
+        self._in = {scope: scopes == scope for scope in set(scopes)}
+        self._has_claimed = np.zeros(len(claims), bool)
+        """By claim: something in its scope has been credited."""
 
     def credit(self, n: int, up_to: float) -> None:
         """A hall's drop is part of the site's. It takes nothing that the site has been given."""
         claim = self._claims[n]
         if (wanted := min(up_to, claim.most) - self.credits[n]) <= 0 or self._left[n] <= 0:
             return
-        rivals = self._in[claim.hall] & (self._drops >= claim.drop)
-        payers = rivals if claim.hall is None else rivals | self._in[None]
-        left = float(self._left[payers if self._site_has_claimed else rivals].min())
+        rivals = self._in[claim.scope] & (self._drops >= claim.drop)
+        outer = np.any([self._in[x] for x in claim.around if x in self._in], axis=0)
+        left = float(self._left[rivals | (outer & self._has_claimed)].min())
         if (more := min(wanted, left)) > 0:
-            self._left[payers] -= more
+            self._left[rivals | outer] -= more
             self.credits[n] += more
-            self._site_has_claimed |= claim.hall is None
+            self._has_claimed |= self._in[claim.scope]

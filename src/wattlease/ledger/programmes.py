@@ -13,6 +13,7 @@ from wattlease.ledger.records import EventRecord
 from wattlease.model.api import EventRequest
 from wattlease.model.names import composed
 from wattlease.model.shares import HOLD_PREFIX, LIMIT_SUFFIX, PADDING_S
+from wattlease.model.tree import Position, ScopeDrop, Where, drops_added_up
 
 UNNAMED = ""
 FIRINGS = "\0"
@@ -26,7 +27,8 @@ class SoldDrop(NamedTuple):
 
     event: str
     programme: str
-    hall: str | None
+    scope: str | None
+    """A feed or a hall, or None for the site."""
     from_w: float
     """The load that it counts from."""
     since: datetime
@@ -34,14 +36,15 @@ class SoldDrop(NamedTuple):
     owed_w: float
     """The target, which also has what the drop is stacked on."""
     drop_w: float
+    within: tuple[str, ...] = ()
 
     @classmethod
     def of(
         cls, event: EventRecord, since: datetime, until: datetime, owed_w: float, drop_w: float
     ) -> "SoldDrop":
         request, from_w = event.request, event.baseline_w - (event.fallen_w or 0.0)
-        terms = request.id, programme_of(event), request.hall, from_w
-        return cls(*terms, since, until, owed_w, drop_w)
+        terms = request.id, programme_of(event), Where.of(request).name, from_w
+        return cls(*terms, since, until, owed_w, drop_w, event.within)
 
 
 def programme_of(event: EventRecord) -> str:
@@ -82,7 +85,7 @@ def sold_w(event: EventRecord) -> float:
 
 def sold_drops(event: EventRecord) -> list[SoldDrop]:
     """One for each target that an accepted event has had, by the terms that set that target."""
-    if event.target_w is None or event.request.rack:
+    if event.target_w is None or not event.is_sold:
         return []
     fallen_w, drops = event.fallen_w or 0.0, []
     by_target_mw = {
@@ -107,10 +110,21 @@ def _to_stack_on(event: EventRecord) -> Iterator[SoldDrop]:
         yield from (drop for drop in sold_drops(event) if drop.drop_w > drop_w)
 
 
+def _is_sold_twice(request: EventRequest, position: Position | None, other: EventRecord) -> bool:
+    """Whether both are sold, on some of the same servers. Either's feed may be the newer."""
+    own, its = position or Position(), other.position or Position()
+    if request.rack or not (own.is_sold and other.is_sold):
+        return False
+    name, its_name = Where.of(request).name, Where.of(other.request).name
+    return name is None or its_name in (None, name, *own.meets) or name in its.meets
+
+
 class OtherProgrammes:
     """The drops that have been sold outside one request's programme, on any of its servers."""
 
-    def __init__(self, request: EventRequest, events: Iterable[EventRecord]) -> None:
+    def __init__(
+        self, request: EventRequest, events: Iterable[EventRecord], position: Position | None = None
+    ) -> None:
         own = _asked_for(request)
         # A request that names no programme keeps its plain target. A firing goes on top of it.
         shared = {own, FIRINGS} if own in (UNNAMED, SHARES) else {own}
@@ -119,8 +133,7 @@ class OtherProgrammes:
             for event in events
             if programme_of(event) not in shared
             and event.target_w is not None
-            and not (request.rack or event.request.rack)
-            and (request.hall is None or event.request.hall in (None, request.hall))
+            and _is_sold_twice(request, position, event)
             for drop in _to_stack_on(event)
         ]
 
@@ -161,9 +174,8 @@ def sold_beside_shares(events: Iterable[EventRecord]) -> list[tuple[datetime, fl
 
 
 def together_w(drops: Iterable[SoldDrop]) -> float:
-    """A programme is owed its deepest drop of the site, or the sum of its halls' if more."""
-    deepest_w: defaultdict[str, dict[str | None, float]] = defaultdict(dict)
+    """A programme is owed its deepest drop in a scope, or the sum of those inside it if more."""
+    by_programme: defaultdict[str, list[ScopeDrop]] = defaultdict(list)
     for drop in drops:
-        by_hall_w = deepest_w[drop.programme]
-        by_hall_w[drop.hall] = max(drop.drop_w, by_hall_w.get(drop.hall, 0.0))
-    return sum(max(each_w.pop(None, 0.0), sum(each_w.values())) for each_w in deepest_w.values())
+        by_programme[drop.programme].append((drop.scope, drop.within, drop.drop_w))
+    return sum(map(drops_added_up, by_programme.values()))

@@ -47,6 +47,8 @@ def schedule_view(
         result="refused" if answer.reason else "accepted",
         reason=answer.reason,
         hall=answer.hall,
+        rack=answer.rack or None,
+        scope=answer.scope or None,
         programme=answer.programme,
         submitted_by=answer.submitted_by,
         state=_state(schedule, events, at)

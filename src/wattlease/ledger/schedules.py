@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from wattlease.model.schedule_views import IntervalAnswer
 from wattlease.model.schedules import ScheduleRequest
@@ -18,11 +18,14 @@ class ScheduleAnswer(Struct, frozen=True):
     submitted_by: str
     intervals: list[IntervalAnswer]
     reason: str | None = None
+    rack: str | UnsetType | None = UNSET
+    scope: str | UnsetType | None = UNSET
 
     @property
     def request(self) -> ScheduleRequest:
         asked = tuple(each.asked for each in self.intervals)
-        return ScheduleRequest(self.id, asked, self.revision, self.hall, self.programme)
+        where = self.hall, self.programme, self.rack, self.scope
+        return ScheduleRequest(self.id, asked, self.revision, *where)
 
 
 class ScheduleRecord(Struct):

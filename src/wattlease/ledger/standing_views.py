@@ -15,6 +15,7 @@ from wattlease.model.standing_views import (
     StandingState,
     StatedLimit,
 )
+from wattlease.model.tree import Where
 
 
 def standing_view(
@@ -86,7 +87,8 @@ def stated_limits(
     for record in records:
         if rows := [x for x in oldest_first(record.rows) if since_s <= x.since_s < until_s]:
             request, month = record.request, _span(sum(rows[1:], rows[0]))
-            yield StatedLimit(request.id, request.hall, request.floor_mw, month)
+            hall, rack, scope = Where.of(request)
+            yield StatedLimit(request.id, hall, request.floor_mw, month, rack, scope)
 
 
 def _span(row: LimitRow) -> LimitSpan:

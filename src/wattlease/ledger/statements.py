@@ -119,10 +119,10 @@ def _gathered(
 
 
 def _due_between(since: datetime, until: datetime, events: list[EventRecord]) -> list[EventRecord]:
-    """Without those of racks, which are sold to nobody."""
+    """Without those of rows and racks, which are sold to nobody."""
     earliest = since - LONGEST_DEADLINE  # To work out when each of 13 months was due takes long.
     near = (event for event in events if earliest <= event.start < until)
-    return [event for event in near if since <= event.due < until and not event.request.rack]
+    return [event for event in near if since <= event.due < until and event.is_sold]
 
 
 def _edges(request: api.GetStatement) -> tuple[datetime, datetime]:
@@ -187,6 +187,7 @@ def _stated(event: EventRecord) -> StatedEvent:
         id=event.request.id,
         reserve=event.reserve,
         hall=event.request.hall,
+        scope=event.request.scope or None,
         due=event.due,
         end=max(event.end, event.due),
         verdict=verdict_of(event),
@@ -230,7 +231,9 @@ def _stated_terms(event: EventRecord, buyers: set[str]) -> StatedTerms:
         programme=HOLD_PREFIX if request.id.startswith(HOLD_PREFIX) else request.programme or None,
         reserve=event.reserve,
         hall=request.hall,
-        baseline_mw=None if request.hall else request.baseline_mw,
+        scope=request.scope or None,
+        within=event.within,
+        baseline_mw=None if request.hall or request.scope else request.baseline_mw,
         eased_by=every.eased_by(),
         lost_server_s=event.lost_by_team and dict(event.lost_by_team),
         other_sender=None if event.reserve or event.submitted_by in buyers else event.submitted_by,
@@ -254,7 +257,7 @@ def _asked(
 ) -> AskedPart:
     if request.limit_mw and adds_up(request):  # It is a share of a fleet's drop.
         return AskedPart(since, until, sold_w(event) / 1e6)
-    if request.hall and request.limit_mw:
+    if (request.hall or request.scope) and request.limit_mw:
         return AskedPart(since, until, max(counted_from_w(event) / 1e6 - request.limit_mw, 0.0))
     return AskedPart(since, until, request.drop_mw, request.limit_mw)
 

@@ -68,6 +68,9 @@ class ScheduleView(Struct):
     """What has been promised under any revision and not taken back: the last 1,000, in order."""
     earlier: int = 0
     """How many more there are, before the first of `booked`."""
+    rack: str | None = None
+    scope: str | None = None
+    """Set if it is for a feed or a row."""
 
     def joined(self, page: "ScheduleView") -> "ScheduleView":
         """With the intervals of the answer that was asked for `before` the first of these."""

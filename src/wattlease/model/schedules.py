@@ -4,10 +4,11 @@ from datetime import timedelta
 from itertools import pairwise
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from wattlease.model.jobs import Name
 from wattlease.model.reserves import ReserveName, Zoned
+from wattlease.model.tree import check_one_scope, leave_out_unused
 
 MAX_INTERVALS = 400
 """Enough for a week of half-hours, or a day of five minutes."""
@@ -47,8 +48,15 @@ class ScheduleRequest(Struct, frozen=True, forbid_unknown_fields=True):
     """To replace a schedule, one more than its last answer had, whether that accepted or not."""
     hall: Name | None = None
     programme: Name | None = None
+    rack: Name | UnsetType | None = UNSET
+    scope: Name | UnsetType | None = UNSET
+    """A feed, hall, row or rack, by its name. A rack needs `hall` too if its name is not unique."""
 
     def __post_init__(self) -> None:
+        check_one_scope(self)
+        leave_out_unused(self, "rack", "scope")
+        if self.rack and (self.programme or not self.hall):
+            raise ValueError("a schedule on a rack needs its hall, and has no programme")
         for earlier, later in pairwise(self.intervals):
             if later.start < earlier.end:
                 raise ValueError(

@@ -2,10 +2,11 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from wattlease.model.jobs import Name
 from wattlease.model.reserves import Zoned
+from wattlease.model.tree import check_one_scope, leave_out_unused
 
 MAX_BOOKED = 200
 """Standing limits that have yet to end."""
@@ -48,8 +49,13 @@ class StandingLimitRequest(Struct, frozen=True, forbid_unknown_fields=True):
     """The limit that takes over once no new one has come for `silence_s`. Without a default, the
     last limit stands."""
     silence_s: Annotated[float, Meta(ge=1, le=31 * 86_400)] | None = None
+    rack: Name | UnsetType | None = UNSET
+    scope: Name | UnsetType | None = UNSET
+    """A feed, hall, row or rack, by its name. A rack needs `hall` too if its name is not unique."""
 
     def __post_init__(self) -> None:
+        check_one_scope(self)
+        leave_out_unused(self, "rack", "scope")
         if self.start and self.end and self.end <= self.start:
             raise ValueError("end must be after start")
         if (self.default_mw is None) != (self.silence_s is None):

@@ -118,3 +118,6 @@ class StatedLimit(Struct):
     hall: str | None
     floor_mw: float
     month: LimitSpan
+    rack: str | None = None
+    scope: str | None = None
+    """Set if it is for a feed or a row."""

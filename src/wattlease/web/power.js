@@ -1,8 +1,8 @@
-// The live chart and its figures, for the whole site or one hall.
+// The live chart and its figures, for the whole site or one hall or feed.
 import { Feed, get } from "./api.js";
 import { PowerChart } from "./chart.js";
 import { byId, setText } from "./dom.js";
-import { bindingEvent, isOpen, neverOpened, owedMw } from "./terms.js";
+import { bindingEvent, chosenScope, isOpen, neverOpened, owedMw, placeOf, scopeKey, whole } from "./terms.js";
 import { percent, power, seconds } from "./units.js";
 
 const KEPT_S = 900;
@@ -12,7 +12,7 @@ const AHEAD_SHARE = 0.2;
 
 const scope = () => byId("scope").value;
 
-export const scopeQuery = () => (scope() ? `hall=${encodeURIComponent(scope())}` : "");
+export const scopeQuery = () => (scope() ? `${whole.feeds.has(scope()) ? "scope" : "hall"}=${encodeURIComponent(scope())}` : "");
 
 export class PowerPanel {
   constructor(slack) {
@@ -33,23 +33,22 @@ export class PowerPanel {
 
   // `nowS` runs on while no data comes, so that an outage shows as a growing gap.
   show(status, offer, nowS) {
-    const hall = status.halls.find(({ name }) => name === scope());
+    const part = placeOf(status, chosenScope(scope()));
     const samples = this.feed.value?.hall === scope() ? this.feed.value.samples : [];
     const spanS = Number(byId("span").value);
     const [from, to] = [nowS - spanS, nowS + AHEAD_SHARE * spanS];
     const events = status.events.filter(
       (event) =>
         !neverOpened(event) &&
-        (event.request.hall ?? "") === scope() &&
-        !event.request.rack &&
+        scopeKey(event.request) === scope() &&
         seconds(event.end) > from &&
         seconds(event.start) < to,
     );
-    const [binding, atS] = [bindingEvent(status, hall?.name ?? null), seconds(status.at)];
-    const ownOffer = offer?.hall === scope() ? offer : null;
+    const [binding, atS] = [bindingEvent(status, chosenScope(scope())), seconds(status.at)];
+    const ownOffer = offer && scopeKey(offer) === scope() ? offer : null;
     // An event keeps the baseline that it was answered with, which may be the grid's own.
-    const baseline = (binding ?? (hall ? ownOffer : status))?.baseline_mw;
-    const allowedMw = status.standing_limits.filter((it) => (it.request.hall ?? "") === scope()).flatMap((it) => it.owed_mw ?? []);
+    const baseline = (binding ?? (part === status ? status : ownOffer))?.baseline_mw;
+    const allowedMw = status.standing_limits.filter((it) => scopeKey(it.request) === scope()).flatMap((it) => it.owed_mw ?? []);
     this.chart.show({
       times: samples.map((sample) => sample.at),
       power: samples.map((sample) => sample.power_mw),
@@ -62,7 +61,7 @@ export class PowerPanel {
       to,
       nowS,
     });
-    const { power_mw, target_mw } = hall ?? status;
+    const { power_mw, target_mw } = part;
     setText("now-mw", power(power_mw));
     setText("target-mw", power(binding ? owedMw(binding, atS) : target_mw));
     setText("target-title", binding && !isOpen(binding, atS) ? "Target, not yet due" : "Target");

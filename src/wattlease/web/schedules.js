@@ -4,7 +4,7 @@ import { byId, cell, chip, element, emptyRow, fill, linkButton, named, row } fro
 import { setOutcome, setText } from "./dom.js";
 import { FieldError, LOCAL_ZONE, freshId, readId } from "./fields.js";
 import { LiveWord } from "./live_word.js";
-import { amount, isLimit, quoted, scopeName } from "./terms.js";
+import { amount, chosenScope, isLimit, quoted, scopeKey, scopeName } from "./terms.js";
 import { counted, moment, power, seconds } from "./units.js";
 
 const [SHOWN, PAGE] = [10, 100];
@@ -13,7 +13,7 @@ const VERDICT_TONES = { kept: "good", missed: "bad", unknown: "warn" };
 const note = (...children) => element("div", "quiet", ...children);
 const say = (...outcome) => setOutcome("schedules-outcome", ...outcome);
 const path = (id) => `/v1/schedules/${encodeURIComponent(id)}`;
-const scopeOf = ({ hall, programme }) => `For ${scopeName(hall)}${programme ? `, in ${quoted(programme)}` : ""}.`;
+const scopeOf = ({ programme, ...where }) => `For ${scopeName(where)}${programme ? `, in ${quoted(programme)}` : ""}.`;
 const isLive = ({ state }) => ["booked", "running"].includes(state);
 
 // All the live ones, in the order in which they begin, and then the newest others. The API lists the live ones first.
@@ -49,7 +49,7 @@ function scheduleRow(schedule, onChange) {
   const { id, since, until, state, verdict, revision_in_force: inForce } = schedule;
   const save = (part) => download(`${path(id)}/report/${part}`).catch((error) => say("bad", `No report: ${error.message}`));
   return row(
-    cell(named(id), note(`for ${scopeName(schedule.hall)}, by `, named(schedule.submitted_by))),
+    cell(named(id), note(`for ${scopeName(schedule)}, by `, named(schedule.submitted_by))),
     since ? cell(moment(since), note(`to ${moment(until)}`)) : cell("–"),
     cell(
       chip(VERDICT_TONES[verdict] ?? (isLive(schedule) ? "busy" : "idle"), verdict in VERDICT_TONES ? `${state}, ${verdict}` : state),
@@ -111,17 +111,17 @@ export class SchedulePanel {
   }
 
   async #read() {
-    const [input, zone, hall, name, programme] = ["file", "zone", "hall", "name", "programme"].map((it) => this.#fields[`schedule-${it}`]);
+    const [input, zone, hall, rack, name, programme] = ["file", "zone", "hall", "rack", "name", "programme"].map((it) => this.#fields[`schedule-${it}`]);
     const [[file], id] = [input.files, readId(name)];
     if (!file) throw new FieldError(input, "is missing");
     const bytes = await file.arrayBuffer().catch(() => Promise.reject(new FieldError(input, "has changed: choose it again")));
     const intervals = await upload(`/page/intervals?${new URLSearchParams({ name: file.name, zone: zone.value })}`, bytes);
     const known = id && (await get(path(id)).catch((error) => (error.code === "not_found" ? null : Promise.reject(error))));
-    const request = { id: id || freshId(), intervals, revision: known ? known.revision + 1 : 0, hall: hall.value || null, programme: readId(programme) || null };
+    const request = { id: id || freshId(), intervals, revision: known ? known.revision + 1 : 0, ...chosenScope(hall.value, rack.value), programme: readId(programme) || null };
     if (!known || known.state === "refused") return request;
-    if (request.hall && request.hall !== known.hall) throw new FieldError(hall, `must stay ${scopeName(known.hall)}: to move a schedule, cancel it`);
+    if (scopeKey(request) && ![scopeKey(known), known.rack].includes(scopeKey(request))) throw new FieldError(hall, `must stay ${scopeName(known)}: to move a schedule, cancel it`);
     if (request.programme && request.programme !== known.programme) throw new FieldError(programme, "must stay as it is: to change it, cancel the schedule");
-    return { ...request, hall: known.hall, programme: known.programme };
+    return { ...request, hall: known.hall, rack: known.rack, scope: known.scope, programme: known.programme };
   }
 
   async #preview() {

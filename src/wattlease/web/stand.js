@@ -1,7 +1,7 @@
 // The form for a new standing limit.
 import { BookingForm } from "./booking.js";
 import { FieldError, explain, isEmpty, readNumber } from "./fields.js";
-import { scopeName } from "./terms.js";
+import { chosenScope, scopeName } from "./terms.js";
 import { duration, instant, power } from "./units.js";
 
 const MOST_SILENCE_S = 31 * 86_400;
@@ -13,12 +13,12 @@ export class StandForm extends BookingForm {
   }
 
   read() {
-    const { floor, within, hall, start, end, fallback, silence } = this.fields;
+    const { floor, within, hall, rack, start, end, fallback, silence } = this.fields;
     const hasDefault = !(isEmpty(fallback) && isEmpty(silence));
     const request = {
       floor_mw: readNumber(floor, this.bounds.mw),
       deadline_s: readNumber(within, this.bounds.deadline_s),
-      hall: hall.value || null,
+      ...chosenScope(hall.value, rack.value),
       start: isEmpty(start) ? null : this.time(start),
       end: isEmpty(end) ? null : this.time(end),
       default_mw: hasDefault ? readNumber(fallback, this.bounds.mw) : null,
@@ -28,10 +28,10 @@ export class StandForm extends BookingForm {
     return request;
   }
 
-  terms({ floor_mw, deadline_s, hall, start, end, default_mw, silence_s }) {
+  terms({ floor_mw, deadline_s, start, end, default_mw, silence_s, ...where }) {
     const period = `From ${start ? instant(start) : "now"}${end ? ` to ${instant(end)}` : ", with no end"}.`;
     const silent = silence_s ? `After ${duration(silence_s)} with no limit, ${power(default_mw)} applies.` : "The last limit stands until the next.";
-    return `Any limit down to ${power(floor_mw)} within ${duration(deadline_s)}, for ${scopeName(hall)}. ${period} ${silent}`;
+    return `Any limit down to ${power(floor_mw)} within ${duration(deadline_s)}, for ${scopeName(where)}. ${period} ${silent}`;
   }
 
   feasible({ feasible_floor_mw, reason }) {

@@ -92,7 +92,7 @@ export class StandingPanel {
       cell(named(id), note("by ", named(standing.submitted_by))),
       cell(
         `down to ${power(request.floor_mw)} within ${duration(request.deadline_s)}`,
-        note(`for ${scopeName(request.hall)}, from ${moment(start)}${end ? ` to ${moment(end)}` : ", with no end"}`),
+        note(`for ${scopeName(request)}, from ${moment(start)}${end ? ` to ${moment(end)}` : ", with no end"}`),
       ),
       limitCell(standing),
       verdictCell(standing, atRisk),

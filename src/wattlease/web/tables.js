@@ -5,8 +5,8 @@ import { count, duration, percent, power } from "./units.js";
 
 const ROLE_TONES = { leader: "good", follower: "idle", silent: "bad" };
 
-export function showOffer({ hall, firm, baseline_mw }) {
-  setText("offer-scope", `for ${scopeName(hall)}, from its baseline of ${power(baseline_mw)}`);
+export function showOffer({ firm, baseline_mw, ...where }) {
+  setText("offer-scope", `for ${scopeName(where)}, from its baseline of ${power(baseline_mw)}`);
   fill(byId("offer"), [firm, baseline_mw], () =>
     firm.map(({ deadline_s, firm_mw }) => {
       const bar = element("div", "bar");

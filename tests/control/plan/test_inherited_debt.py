@@ -4,6 +4,7 @@ import pytest
 
 from tests.control.live import LiveSite
 from tests.control.power.test_footprints import wait_until
+from wattlease.model.tree import Where
 from wattlease_lab.scenario.schema import JobGroup
 
 
@@ -27,11 +28,11 @@ def test_a_new_leader_makes_up_the_energy_that_its_window_is_over(layout):
 
 def test_so_it_does_on_a_rack():
     jobs, layout = (JobGroup("work", 16, pausable=False),), {"halls": 1, "rack_size": 8}
-    live, rack = LiveSite(16, jobs=jobs, layout=layout), ("0", "0-gpu-0")
-    live.cluster.rack_meter.watch(rack)
+    live, rack = LiveSite(16, jobs=jobs, layout=layout), Where("0", "0-gpu-0")
+    live.cluster.scope_meter.watch(rack)
     event = live.event("e", 10, 100, drop_mw=0.007, hall=rack[0], rack=rack[1])
     wait_until(live, event.due)
     lift_caps_and_kill_the_leader(live)
     wait_until(live, event.end)
-    _, power_w = live.cluster.rack_meter.between(rack, *map(live.seconds, (event.due, event.end)))
+    _, power_w = live.cluster.scope_meter.between(rack, *map(live.seconds, (event.due, event.end)))
     assert power_w.mean() <= event.target_mw * 1e6

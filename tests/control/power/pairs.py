@@ -16,6 +16,7 @@ from wattlease.model import api
 from wattlease.model.reserves import ReserveRequest
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
+from wattlease.model.tree import Where
 from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 KINDS = (
@@ -210,14 +211,14 @@ class Pair:
                 window = self._calendar(due_s), self._calendar(due_s + for_s)
                 power_mw = self.live.window_mw(*window, hall)
             else:
-                power_mw = racks.between((hall, rack), due_s, due_s + for_s)[1] / 1e6
+                power_mw = racks.between(Where(hall, rack), due_s, due_s + for_s)[1] / 1e6
             if power_mw.max() > 1.03 * target_mw or power_mw.mean() > target_mw:
                 return f"{name} reached {power_mw.max() / target_mw:.0%} of its target"
             return None
 
-        racks = self.live.cluster.rack_meter
+        racks = self.live.cluster.scope_meter
         if rack is not None:
-            racks.watch((hall, rack))
+            racks.watch(Where(hall, rack))
         self._checks.append(missed)
 
     def _short_response(self, terms, called_s):

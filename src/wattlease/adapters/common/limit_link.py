@@ -10,6 +10,7 @@ from wattlease.client.asynchronous import ApiError, AsyncClient
 from wattlease.model.site import Site
 from wattlease.model.standing import CHECK_IN_S, PlannedLimit
 from wattlease.model.standing_views import LimitReceipt, LimitView, StandingLimitView
+from wattlease.model.tree import Where
 from wattlease.model.views import Status
 from wattlease.system import clock
 from wattlease.system.logs import Log
@@ -27,7 +28,7 @@ MOST_ESTIMATED_SHARE = 0.1
 
 @dataclass(frozen=True)
 class LimitReading:
-    """A standing limit, and the power of the site or hall that it covers."""
+    """A standing limit, and the power of the scope that it covers."""
 
     standing: StandingLimitView
     latest: LimitView | None
@@ -63,7 +64,7 @@ class LimitLink:
         now: Callable[[], float] = clock.now,
     ) -> None:
         self._ids, self._client, self._log, self._now = tuple(ids), client, log, now
-        self._peaks_mw = _peaks_mw(site)
+        self._site = site
         self._readings: dict[str, LimitReading] = {}
         self._receipts: dict[str, tuple[float, LimitView]] = {}
         self.has_answered = False
@@ -138,18 +139,19 @@ class LimitLink:
             self._log.rarely("not_booked", ids=missing, advice="run `wattlease limit book`")
 
     def _read(self, standing: StandingLimitView, status: Status, asked_at: float) -> LimitReading:
-        hall = standing.request.hall
-        powers_mw = {None: status.power_mw} | {each.name: each.power_mw for each in status.halls}
-        power_mw = powers_mw.get(hall, 0.0)
-        own_mw = next((each.estimated_mw for each in status.halls if each.name == hall), None)
-        estimated_mw = status.estimated_mw if own_mw is None else own_mw
+        where = Where.of(standing.request)
+        its = status.part(where) if where.name else status
+        power_mw = its.power_mw if its else 0.0
+        estimated_mw = (
+            status.estimated_mw if not its or its.estimated_mw is None else its.estimated_mw
+        )
         return LimitReading(
             standing=standing,
             latest=standing.latest,
             at=status.at,
             power_mw=power_mw,
-            peak_mw=self._peaks_mw.get(hall, self._peaks_mw[None]),
-            measured=hall in powers_mw and estimated_mw <= MOST_ESTIMATED_SHARE * power_mw,
+            peak_mw=self._site.draws_in(where if self._site.has(where) else Where()).peak_w / 1e6,
+            measured=its is not None and estimated_mw <= MOST_ESTIMATED_SHARE * power_mw,
             steady=status.steady,
             fresh_until=-math.inf if status.leader_fault else asked_at + STALE_S,
         )
@@ -157,12 +159,3 @@ class LimitLink:
 
 def _number(limit: LimitView | None) -> int:
     return -1 if limit is None or limit.number is None else limit.number
-
-
-def _peaks_mw(site: Site) -> dict[str | None, float]:
-    """By hall. The whole site's is under None."""
-    peaks_w: dict[str | None, float] = dict.fromkeys((None, *site.halls), 0.0)
-    for server in site.servers:
-        for scope in (None, server.hall):
-            peaks_w[scope] += site.type_named[server.type].peak_w
-    return {scope: peak_w / 1e6 for scope, peak_w in peaks_w.items()}

@@ -149,7 +149,7 @@ class Bound:
     @derived
     def swings_w(self) -> float:
         site, scope, units = self._site, self._scope, self._terms.units
-        if units is self._terms.view.units and not site.scopes.is_rack(scope):
+        if units is self._terms.view.units and scope < site.scopes.halls:
             return site.swings_w[scope]
         return swing_margin_w(units.sum(site.swing_w * site.scopes.within(scope)))
 

@@ -22,21 +22,23 @@ LEAST_READ = 0.5
 
 
 class Witnessed(NamedTuple):
-    """The servers' power: one element for each hall, and then one for the site."""
+    """The servers' power: one element for each scope."""
 
     low_w: Floats
     likely_w: Floats
     high_w: Floats
 
 
-def witnessed(view: SiteSnapshot, limited: Collection[int], racks: Sequence[int] = ()) -> Witnessed:
+def witnessed(
+    view: SiteSnapshot, limited: Collection[int], scopes: Sequence[int] = ()
+) -> Witnessed:
     """In the `limited` scopes, the orders may bound the power more closely than the readings do.
 
-    With `racks`, it is of those and not of the halls and the site.
+    It is of the recorded scopes, unless others are given.
     """
     read, ordered = bound(view, AS_READ, view.now), confirmed(view, view.now)
     rows = []
-    for scope in racks or (*range(view.inventory.halls), WHOLE_SITE):
+    for scope in scopes or view.inventory.scopes.recorded:
         its = read[scope]
         high_w = its.high_w
         if scope in limited:
@@ -64,9 +66,9 @@ def unmeasured_scopes(view: SiteSnapshot) -> Mask:
     return too_few
 
 
-def is_measured(view: SiteSnapshot, rack: int) -> bool:
-    """The opposite, for one rack."""
-    envelope, inside = view.envelope, view.inventory.within(rack)
+def is_measured(view: SiteSnapshot, scope: int) -> bool:
+    """The opposite, for one row or rack."""
+    envelope, inside = view.envelope, view.inventory.within(scope)
     may_have_booted = envelope.dark[inside].any() and not envelope.server_table.switches.any_read
     return bool(_known(view)[inside].mean() >= LEAST_READ) and not may_have_booted
 

@@ -6,17 +6,17 @@ from wattlease.control.scopes import Scopes
 
 
 class ScopeSums:
-    """`sums[scope]` is the total there. One pass over the servers serves the site and all halls."""
+    """`sums[scope]` is the total there. One pass over the servers serves all recorded scopes."""
 
     def __init__(self, scopes: Scopes, values: Floats) -> None:
         self._scopes, self.values = scopes, values
 
     def __getitem__(self, scope: int) -> float:
-        if self._scopes.is_rack(scope):
-            return self._scopes.total(self.values, scope)
-        return self._halls_and_site[scope]
+        if self._scopes.is_recorded(scope):
+            return self._recorded[scope]
+        return self._scopes.total(self.values, scope)
 
     @derived
-    def _halls_and_site(self) -> list[float]:
-        halls = self._scopes.by_hall(self.values).tolist()
-        return [*halls, sum(halls)]
+    def _recorded(self) -> list[float]:
+        sums: list[float] = self._scopes.by_scope(self.values).tolist()
+        return sums

@@ -16,10 +16,11 @@ from wattlease.control.limits import BASELINE_S
 from wattlease.ledger.programmes import SoldDrop, sold_drops, together_w
 from wattlease.ledger.records import EventRecord, State
 from wattlease.ledger.reserves import ReserveRecord
+from wattlease.model.tree import drops_added_up
 
 BASELINE = timedelta(seconds=BASELINE_S)
 HALL = "\0"
-"""Goes before a hall's name, where that stands among events' ids. No id begins so."""
+"""Goes before the name of a hall or a feed, where that stands among events' ids."""
 HELD_BACK = HALL * 2
 """Stands there for what events were holding back in all the halls together."""
 
@@ -62,9 +63,9 @@ class Beneath:
         shown_w |= {HALL + hall: power_w + fired_w for hall, power_w in halls_w.items()}
         for drop in self.drops:
             owed = (min(drop.until, at) - max(drop.since, at - BASELINE)) / BASELINE
-            if drop.hall in halls_w and owed > 0:
+            if drop.scope in halls_w and owed > 0:
                 most_w = drop.from_w - owed * (drop.from_w - drop.owed_w)
-                shown_w[HALL + drop.hall] = min(shown_w[HALL + drop.hall], most_w)
+                shown_w[HALL + drop.scope] = min(shown_w[HALL + drop.scope], most_w)
         return shown_w
 
     def level_w(self, baseline_w: float, shown_w: dict[str, float], at: datetime) -> float:
@@ -72,11 +73,11 @@ class Beneath:
         fired_w = {x.firing.event: _given_w(x, at) for x in self.reserves if x.firing}
         unshown_w = sum(max(w - shown_w.get(name, 0.0), 0.0) for name, w in fired_w.items())
         drops = [drop for drop in self.drops if drop.since <= at < drop.until]
-        of_halls = [drop for drop in drops if drop.hall is not None]
+        of_halls = [drop for drop in drops if drop.scope is not None]
         halls_w, lacking_w = together_w(of_halls), _lacking_w(of_halls, shown_w)
         # What one hall gave in the baseline is free for another's drop, once its own has ended.
         beyond_w = max(halls_w - shown_w.get(HELD_BACK, 0.0), 0.0)
-        if not (of_site := [drop for drop in drops if drop.hall is None]):
+        if not (of_site := [drop for drop in drops if drop.scope is None]):
             return baseline_w - unshown_w - min(lacking_w, beyond_w)
         # Load that has ended has met this much of the halls' drops, and the free load lacks it.
         ended_w = max(beyond_w - lacking_w, 0.0) * (HELD_BACK in shown_w)
@@ -93,14 +94,14 @@ class Beneath:
 
 
 def _lacking_w(of_halls: list[SoldDrop], shown_w: dict[str, float]) -> float:
-    """What halls owe beyond all that a baseline shows them to have given."""
-    lacking_w = 0.0
-    for hall in sorted({drop.hall or "" for drop in of_halls}):
-        its = [drop for drop in of_halls if drop.hall == hall]
+    """What halls and feeds owe beyond all that a baseline shows them to have given."""
+    lacking = []
+    for scope in sorted({drop.scope or "" for drop in of_halls}):
+        its = [drop for drop in of_halls if drop.scope == scope]
         # A firing that has no figure for the hall is taken to show all of its drop.
-        seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + hall, 0.0)
-        lacking_w += max(together_w(its) - max(seen_w, 0.0), 0.0)
-    return lacking_w
+        seen_w = max(drop.from_w for drop in its) - shown_w.get(HALL + scope, 0.0)
+        lacking.append((scope, its[-1].within, together_w(its) - max(seen_w, 0.0)))
+    return drops_added_up(lacking)
 
 
 def _given_w(reserve: ReserveRecord, at: datetime) -> float:

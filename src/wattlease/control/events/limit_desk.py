@@ -160,7 +160,7 @@ class LimitDesk:
     def _entry(
         self, record: StandingRecord, limit: TakenLimit, snapshot: SiteSnapshot
     ) -> LimitTaken:
-        scope = snapshot.inventory.scope(record.request.hall)
+        scope = snapshot.inventory.scope_of(record.request)
         return LimitTaken(record.request.id, limit, self.bookings.baselines.load_w(snapshot, scope))
 
 

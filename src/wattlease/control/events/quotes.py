@@ -13,7 +13,6 @@ from functools import partial
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.decisions import Decisions
 from wattlease.control.memory import Memory
-from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.entries import OfferQuoted
 from wattlease.model.timing import LeaseTime
@@ -34,7 +33,7 @@ class Quotes:
     def __init__(
         self, inventory: Inventory, memory: Memory, decisions: Decisions, clock: CalendarClock
     ) -> None:
-        self._halls, self._decisions = inventory.site.halls, decisions
+        self._scopes, self._decisions = inventory.scopes, decisions
         self._ended_w: defaultdict[int, deque[tuple[LeaseTime, float]]] = defaultdict(deque)
         self._logged_w: dict[int, tuple[LeaseTime, float]] = {}
         self._waiting: dict[int, list[Waiter]] = {}
@@ -42,7 +41,7 @@ class Quotes:
         # A request that was sent in time may have spent a failover on its way here.
         later_s = ENTRY_SERVES_S + inventory.site.timing.failover_s
         self._inherited = [
-            (inventory.scope(each.hall), clock.lease_time(each.at) + later_s, each.ended_w)
+            (self._scopes.named(scope=each.hall), clock.lease_time(each.at) + later_s, each.ended_w)
             for each in memory.inherited_offers
         ]
 
@@ -67,7 +66,7 @@ class Quotes:
             return
         waiting: list[Waiter] = []
         self._logged_w[scope], self._waiting[scope] = (now, ended_w), waiting
-        entry = OfferQuoted(None if scope == WHOLE_SITE else self._halls[scope], ended_w)
+        entry = OfferQuoted(self._scopes.names(scope).name, ended_w)
         over = partial(self._tell, scope, waiting)
         self._decisions.append(entry, "", partial(over, True), partial(over, False))
 

@@ -13,6 +13,7 @@ from wattlease.ledger.records import EventRecord
 from wattlease.ledger.restoring import RECOVERED
 from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
+from wattlease.model.tree import Where
 
 
 class Returns:
@@ -55,19 +56,19 @@ class Returns:
         ended = {
             name: replace(limit, end=min(limit.end, now))
             for name, limit in self._bands.items()
-            if name not in live and not self._history.is_free[limit.scope]
+            if name not in live and self._history.is_held(limit.scope, snapshot.inventory.scopes)
         }
         self._bands = live | ended
         return list(ended.values())
 
     def _inherited_bands(self, snapshot: SiteSnapshot) -> dict[str, Limit]:
-        halls, now_s = (None, *snapshot.inventory.site.halls), snapshot.calendar_s
+        scopes, now_s = snapshot.inventory.scopes, snapshot.calendar_s
         return {
             name: self._commitments.moving.band(record, snapshot.now).limit
             for name, record in self._ledger.state.standing_limits.items()
             if record.taken
             and now_s - RECOVERED.total_seconds() < record.end_s <= now_s
-            and record.request.hall in halls
+            and scopes.find(Where.of(record.request)) is not None
         }
 
     def _last_ended(self, event: EventRecord, snapshot: SiteSnapshot) -> Limit | None:
@@ -83,14 +84,13 @@ class Returns:
             return None
         inventory, request = snapshot.inventory, event.request
         levels_w = event.deepest_w, event.baseline_w
-        rack_hall = inventory.scope(request.hall) if request.rack else None
         terms = request.id, event.revision, inventory.scope_of(request), *levels_w, end, end, end
-        return Limit(*terms, ordered_w=event.pursued_w, rack_hall=rack_hall)
+        return Limit(*terms, ordered_w=event.pursued_w)
 
     def _lowest_lately_w(self, limit: Limit, snapshot: SiteSnapshot) -> float:
         """No baseline from now on is lower, unless something else lowers it."""
-        if limit.rack_hall is not None:
-            return 0.0  # No rack's past is kept.
+        if not snapshot.inventory.scopes.is_recorded(limit.scope):
+            return 0.0
         scope = limit.scope
         now_w = snapshot.inventory.total(snapshot.estimate_w, scope)
         now_w += snapshot.overhead_w * (scope == WHOLE_SITE)

@@ -133,7 +133,7 @@ class ScheduleDesk:
                     trial.judge_next(snapshot)
             # No job may start meanwhile that would void the offers of the intervals judged so far.
             self._events.hold_offer(
-                snapshot.inventory.scope(waiting.request.hall), snapshot, snapshot.now
+                snapshot.inventory.scope_of(waiting.request), snapshot, snapshot.now
             )
         else:
             self._conclude(waiting, trial, snapshot)

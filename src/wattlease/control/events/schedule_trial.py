@@ -57,7 +57,8 @@ class ScheduleTrial:
         live = live_intervals(events.ledger.state, request.id, self._effective)
         self._replaced = {self._terms(x.request, x.due, x.end): x for x in live}
         """The intervals in force that this revision does not ask for again."""
-        self._sold = OtherProgrammes(self._amounts(request.intervals[0]), self._others())
+        self._position = snapshot.inventory.scopes.position(snapshot.inventory.scope_of(request))
+        self._sold = self._sold_to_others()
         self._kept: list[EventRecord] = []
         self._drafts = [x for n in range(len(request.intervals)) if (x := self._sort(n, snapshot))]
         self._unjudged = deque(self._drafts)
@@ -109,7 +110,7 @@ class ScheduleTrial:
             return False
         if not booked:
             return True
-        others = OtherProgrammes(booked[0].request, self._others())
+        others = self._sold_to_others()
         if any(x.request.drop_mw and others.most_w(x.due, x.end) > x.stacked_w for x in booked):
             return False
         if snapshot.allocations.maintenance or any(
@@ -124,6 +125,7 @@ class ScheduleTrial:
         answer = ScheduleAnswer(
             request.id, request.revision, request.hall, request.programme, self.actor, answers
         )
+        answer = replace(answer, rack=request.rack, scope=request.scope)
         if infeasible := [each for each in answers if each.outcome == "infeasible"]:
             first = f"the first from {infeasible[0].asked.start.isoformat(timespec='seconds')}"
             reason = f"{len(infeasible)} of {len(answers)} intervals cannot be kept, {first}"
@@ -156,8 +158,9 @@ class ScheduleTrial:
             if (hold_s := (self._effective - x.due).total_seconds()) > 0
         ]
 
-    def _others(self) -> list[EventRecord]:
-        return [event for event in self._commitments.events() if event.schedule != self.request.id]
+    def _sold_to_others(self) -> OtherProgrammes:
+        others = (x for x in self._commitments.events() if x.schedule != self.request.id)
+        return OtherProgrammes(self._amounts(self.request.intervals[0]), others, self._position)
 
     def _fault(self, event: EventRecord, limit: Limit, snapshot: SiteSnapshot) -> str | None:
         fault = snapshot.unpromisable(limit.scope, limit.start)
@@ -210,6 +213,8 @@ class ScheduleTrial:
             drop_mw=asked.drop_mw,
             limit_mw=asked.limit_mw,
             hall=self.request.hall,
+            rack=self.request.rack,
+            scope=self.request.scope,
             baseline_mw=asked.baseline_mw,
             programme=self.request.programme,
         )

@@ -78,6 +78,7 @@ class StandingLimits:
         """The answer that a request would get. With `quote`, an acceptance has an offer too."""
         record = StandingRecord(request, actor, _start(request, self.clock.calendar(snapshot.now)))
         band = self.commitments.moving.band(record, snapshot.now)
+        self.commitments.require_room_in(band.scope)
         record.load_w = self.baselines.load_w(snapshot, band.scope)
         self._check_count(band)
         if closed := why_closed(snapshot, band.scope):

@@ -21,7 +21,6 @@ from wattlease.control.power import gate
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -84,7 +83,8 @@ class Evacuation:
         """Whether some event would keep a job that is parked from this server away."""
         acting = (x for name in self.commitments.acting for x in self.commitments.of(name))
         scopes = self.agendas.current(snapshot).kept_down | {limit.scope for limit in acting}
-        return not scopes.isdisjoint((int(self.allocations.inventory.hall[server]), WHOLE_SITE))
+        tree = snapshot.inventory.scopes
+        return any(tree.is_recorded(x) and tree.within(x)[server] for x in scopes)
 
     def parking_needs(self) -> ParkingNeeds:
         next_up = self.promised.next_up | self.allocations.leaving

@@ -169,7 +169,7 @@ class Failures:
         )
         others = (inventory.type == kind) & ~allocations.withdrawn
         others[[index_of[name] for name in tried if name in index_of]] = False
-        return bool(inventory.by_hall(others).max() >= job.spec.servers)
+        return bool(inventory.by_scope(others)[: inventory.halls].max() >= job.spec.servers)
 
     def _expire(self, now: LeaseTime) -> None:
         at = self.clock.calendar(now)

@@ -15,7 +15,6 @@ import numpy as np
 from wattlease.control.arrays import LONG_AGO, Mask
 from wattlease.control.copies.manager import CopyManager
 from wattlease.control.decisions import Decisions
-from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.grants import Grants
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -108,10 +107,10 @@ class RollCaller:
         """By scope: the most that the missing servers draw, as far as the stores describe them."""
         uncounted_w: defaultdict[int, float] = defaultdict(float)
         if lost := self._lost_change():
-            site, halls = lost.new, self._inventory.hall_index
+            site = lost.new
             for row in sorted(site.index_of[x] for x in self.missing() if x in site.index_of):
-                kind, hall = site.type_named[site.servers[row].type], site.servers[row].hall
-                for scope in {WHOLE_SITE, halls.get(hall, WHOLE_SITE)}:
+                kind = site.type_named[site.servers[row].type]
+                for scope in self._inventory.scopes.of_added(site, site.servers[row]):
                     uncounted_w[scope] += (
                         kind.peak_w if site.in_shadow(row) else kind.leaseless_cap_w
                     )

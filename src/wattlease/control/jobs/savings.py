@@ -43,9 +43,9 @@ def worthwhile(wanted: Levels, snapshot: SiteSnapshot, able: Mask) -> Savings:
     site, heads = inventory.site, units.heads
     left_s = limit.end - wanted.at
     sleepy = (left_s > WORTH_SLEEP_BOOTS * inventory.boot_s) & inventory.within(limit.scope)
-    on_rack = limit.rack_hall is not None  # It is only capped and paused.
-    sleepy &= inventory.may_sleep and not on_rack
-    if on_rack or (limit.scope == WHOLE_SITE and not sleepy.any()):
+    may_leave = inventory.scopes.is_recorded(limit.scope)  # A row or rack is only slowed.
+    sleepy &= inventory.may_sleep and may_leave
+    if not may_leave or (limit.scope == WHOLE_SITE and not sleepy.any()):
         return Savings(heads[:0], heads[:0], sleepy)
     planner = Planner(snapshot, wanted.at, [wanted.limit.scope])
     plan = planner.solve(aims_w([wanted]))
@@ -77,8 +77,7 @@ def find_halls(
         return
     level_w = np.where(sleepy & ~snapshot.staying, inventory.off_w, snapshot.staying_w)
     excess_w = inventory.total(level_w, scope) + snapshot.offset_w(scope) - wanted.aim_w
-    limited = {scope, *(limit.outer for limit in capacity.near)}
-    halls = [hall for hall in range(inventory.halls) if hall not in limited]
+    halls = [x for x in capacity.unlimited_halls() if not inventory.scopes.touches(scope, x)]
     freed_w = snapshot.busy_w + snapshot.units.sum(sleep_w(snapshot) * sleepy)
     for row, job in jobs_in(live, snapshot, savings.moves):
         if excess_w <= 0:

@@ -33,7 +33,7 @@ class LoadKeeper:
         self._backlog = _NO_ROWS
 
     def by_scope_w(self, snapshot: SiteSnapshot, held: Mask) -> Floats:
-        """What each hall's servers, and then the site's, would draw with nothing held back."""
+        """What each recorded scope's servers would draw with nothing held back."""
         table = self._following(snapshot, held)
         return (without_ended_strays(table, snapshot) if held.any() else table).by_scope_w(snapshot)
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask
-from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import JobRecord
 from wattlease.model.leases import Phase
@@ -48,18 +47,22 @@ class LoadTable:
     """The last figure of any stray load there that was large enough for a cap to hold it back."""
 
     def by_scope_w(self, snapshot: SiteSnapshot) -> Floats:
-        """For each hall, and then for the site. Servers that we have switched off count as on."""
+        """For each recorded scope. Servers that we have switched off count as on."""
         inventory, allocations = snapshot.inventory, snapshot.allocations
         each_w = inventory.idle_w + self.load_w
         done = have_finished(snapshot)
         crashed = snapshot.off & ~allocations.asleep
         each_w[done], each_w[crashed] = inventory.idle_w[done], inventory.off_w[crashed]
-        totals_w, in_the_site = inventory.by_scope(each_w), self._placed_again()
-        for (job, hall), away_w in self.away_w.items():
+        totals_w, scopes = inventory.by_scope(each_w), inventory.scopes
+        for (_, hall), away_w in self.away_w.items():
             totals_w[hall] += away_w
-            if job not in in_the_site:
-                totals_w[WHOLE_SITE] += away_w
-                in_the_site.add(job)
+        for scope in scopes.recorded[scopes.halls :] if self.away_w else ():
+            counted = self._placed_again(scopes.within(scope))
+            for (job, hall), away_w in self.away_w.items():
+                # A feed that has only part of that hall may never have had the job.
+                if job not in counted and scopes.sections_of(hall) <= scopes.sections_of(scope):
+                    totals_w[scope] += away_w
+                    counted.add(job)
         return totals_w
 
     def following(self, snapshot: SiteSnapshot, jobs: Jobs, held: Mask) -> "LoadTable":
@@ -96,9 +99,9 @@ class LoadTable:
         kept = self.restrained_w, self.last_stray_w
         return LoadTable(number, token, load_w, read, until, away_w, last_seen_w, *kept)
 
-    def _placed_again(self) -> set[int]:
+    def _placed_again(self, servers: Mask) -> set[int]:
         away = np.array([home.job for home in self.away_w], int)
-        return set(away[np.isin(away, self.number)].tolist()) if len(away) else set()
+        return set(away[np.isin(away, self.number[servers])].tolist())
 
 
 def have_finished(snapshot: SiteSnapshot) -> Mask:

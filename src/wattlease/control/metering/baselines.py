@@ -9,7 +9,7 @@ from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.doubts import explained_w, server_doubts_w
 from wattlease.control.metering.free_spans import FreeMean
 from wattlease.control.metering.history import History
-from wattlease.control.metering.racks import rack_baseline_w
+from wattlease.control.metering.unrecorded import unrecorded_baseline_w
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.scopes import WHOLE_SITE
@@ -39,8 +39,8 @@ class Baselines:
 
         With no free second on record, its load or its power stands in, and all of it is in doubt.
         """
-        if snapshot.inventory.scopes.is_rack(scope):
-            return rack_baseline_w(snapshot, scope, self.loads, self.history.held)
+        if not snapshot.inventory.scopes.is_recorded(scope):
+            return unrecorded_baseline_w(snapshot, scope, self.loads, self.history.held)
         if mean := self.history.free[scope].mean(before_s):
             return mean.power_w
         beyond_w = snapshot.overhead_w * (scope == WHOLE_SITE)
@@ -53,7 +53,7 @@ class Baselines:
     def doubt(self, snapshot: SiteSnapshot, scope: int, before_s: float = NEVER) -> BaselineDoubt:
         """In a second that nobody recorded, its servers may have drawn anything."""
         inventory, guessed, blur_w = snapshot.inventory, 0.0, 0.0
-        if inventory.scopes.is_rack(scope):
+        if not inventory.scopes.is_recorded(scope):
             under_w, over_w = (inventory.total(x, scope) for x in server_doubts_w(snapshot))
         else:
             mean = (spans := self.history.free[scope]).mean(before_s)
@@ -89,7 +89,7 @@ class Baselines:
 
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""
-        if snapshot.inventory.scopes.is_rack(scope):
+        if not snapshot.inventory.scopes.is_recorded(scope):
             return 0.0
         mean = self.history.free[scope].mean(at_s)
         if mean is None or not self.predates_a_hold(scope, at_s):
@@ -106,13 +106,13 @@ class Baselines:
 
     def load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         """Its baseline, less the load that has gone since, however lately."""
-        if (mean := self.history.free[scope].mean()) is None:
+        if (mean := self._last_mean(snapshot, scope)) is None:
             return self.power_w(snapshot, scope)
         return mean.power_w - self._fall_w(snapshot, scope, mean)
 
     def start_load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
         """The same, or more if load has come since. No promise counts on that, but a report may."""
-        mean = self.history.free[scope].mean()
+        mean = self._last_mean(snapshot, scope)
         risen_w = self._servers_load_w(snapshot, scope) - mean.load_w if mean else 0.0
         if mean and risen_w > self._noise_w(snapshot, scope, mean):
             return mean.power_w + risen_w
@@ -122,7 +122,13 @@ class Baselines:
         """What its present jobs would draw under no limit, by the table of loads."""
         return self._servers_load_w(snapshot, scope) + snapshot.overhead_w * (scope == WHOLE_SITE)
 
+    def _last_mean(self, snapshot: SiteSnapshot, scope: int) -> FreeMean | None:
+        is_recorded = snapshot.inventory.scopes.is_recorded(scope)
+        return self.history.free[scope].mean() if is_recorded else None
+
     def _servers_load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
+        if not snapshot.inventory.scopes.is_recorded(scope):
+            return self.power_w(snapshot, scope)
         return float(self.loads.by_scope_w(snapshot, self.history.held)[scope])
 
     def _fall_w(self, snapshot: SiteSnapshot, scope: int, mean: FreeMean) -> float:

@@ -15,6 +15,7 @@ from wattlease.ledger.figures import counted_from_w
 from wattlease.ledger.overlaps import DropClaim, credited
 from wattlease.ledger.programmes import programme_of, sold_drops, sold_w
 from wattlease.ledger.records import EventRecord
+from wattlease.model.tree import Where
 
 MOMENTS_S = np.linspace(-0.45, 0.45, 10)
 """About a sample's time. A window can open or close inside its second."""
@@ -88,7 +89,7 @@ class Claims:
         return {name: sum_w / moments[name] for name, sum_w in sums_w.items() if sum_w}
 
     def _split(self, event: EventRecord) -> list[_ClaimedPart]:
-        scope, from_w = self.inventory.scope(event.request.hall), counted_from_w(event)
+        scope, from_w = self.inventory.scope_of(event.request), counted_from_w(event)
         free_w, parts = from_w, []
         if event.reserve:
             free_w = max(from_w, self.history.baseline_w(scope, event.start.timestamp()) or 0.0)
@@ -104,7 +105,7 @@ class Claims:
 def _claim(event: EventRecord, figures_w: list[float]) -> DropClaim:
     drop_w, owed_w, most_w = figures_w
     programme = programme_of(event) if sold_w(event) else None
-    return DropClaim(event.request.hall, drop_w, owed_w, programme, most_w)
+    return DropClaim(Where.of(event.request).name, drop_w, owed_w, programme, most_w, event.within)
 
 
 def _version(event: EventRecord) -> Hashable:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.records import JobRecord
@@ -50,15 +50,17 @@ class Costs:
 
 
 class Departure(NamedTuple):
-    from_hall: int
+    server: int
+    """The first of those that it has left."""
     to_hall: int | None
     """None if the job is parked, or may go anywhere."""
     counted: Departures
 
-    def leaves(self, scope: int) -> bool:
+    def leaves(self, scope: int, scopes: Scopes) -> bool:
         if scope == WHOLE_SITE:
             return self.counted.why == "parked"
-        return self.from_hall == scope != self.to_hall
+        stays = self.to_hall is not None and scopes.touches(scope, self.to_hall)
+        return scopes.is_recorded(scope) and bool(scopes.within(scope)[self.server]) and not stays
 
 
 @dataclass(eq=False)
@@ -91,5 +93,5 @@ class Exits:
         count = Departures(
             "parked" if job.why == "parked" else "moved", 1, job.spec.servers, at, at
         )
-        from_hall = int(inventory.hall[inventory.site.index_of[server]])
-        return Departure(from_hall, None if hall is None else inventory.hall_index.get(hall), count)
+        to_hall = None if hall is None else inventory.hall_index.get(hall)
+        return Departure(inventory.site.index_of[server], to_hall, count)

@@ -50,6 +50,6 @@ class Crashes:
         scopes_w = inventory.by_scope(gone_w)
         if inventory.site_metered and not snapshot.meter_fault:
             scopes_w[WHOLE_SITE] = 0  # Its meter showed the fall at once.
-        racks = (event.request for event in self.commitments.on_racks())
-        racks_w = {rack.id: inventory.total(gone_w, inventory.scope_of(rack)) for rack in racks}
-        self.history.take_out(since_s, scopes_w, racks_w)
+        others = self.commitments.in_unrecorded().items()
+        others_w = {title: inventory.total(gone_w, scope) for title, (scope, _) in others}
+        self.history.take_out(since_s, scopes_w, others_w)

@@ -13,11 +13,10 @@ def inherited_debts_j(
 
     def debt_j(limit: Limit) -> float:
         seconds = history.since(commitments.clock.seconds(limit.due) + 0.5)
-        if limit.rack_hall is None:
-            powers_w = [second.power_w[limit.scope] for second in seconds]
-        else:
-            powers_w = [x.racks[limit.id].power_w for x in seconds if limit.id in x.racks]
-        return sum(power_w - limit.target_w for power_w in powers_w)
+        sampled = (
+            x.of(limit.scope, limit.title) for x in seconds if x.has(limit.scope, limit.title)
+        )
+        return sum(each.power_w - limit.target_w for each in sampled)
 
     events = (x for x in commitments.begun(now) if not x.moving)
     debts_j = {limit.identity: debt_j(limit) for limit in events}

@@ -29,7 +29,7 @@ def server_doubts_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
 
 
 def scope_doubts_w(snapshot: SiteSnapshot) -> Floats:
-    """Those two as rows, with the halls and then the site. A site meter leaves the site none."""
+    """Those two as rows, each an array by scope. A site meter leaves the site none."""
     doubts_w = np.array(
         [snapshot.inventory.by_scope(each_w) for each_w in server_doubts_w(snapshot)]
     )

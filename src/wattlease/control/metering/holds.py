@@ -39,7 +39,7 @@ class HallHolds:
         self._last_held_token = ledger.state.last_token
         self.recovering = False
         """Some hall is no longer limited, and is not yet back."""
-        self._ordinary = OrdinaryHalls(history, commitments, now)
+        self._ordinary = OrdinaryHalls(inventory.scopes, history, commitments, now)
         self._take_over(now)
         history.held |= commitments.some_unknown
 
@@ -50,13 +50,13 @@ class HallHolds:
 
         The governor is `holding` these halls down, and has yet to give each server `waiting_w`.
         """
-        history, now = self._history, snapshot.now
+        history, now, scopes = self._history, snapshot.now, self._inventory.scopes
         events = [x for x in self._commitments.begun(now) if not x.moving]
         # Faults may be doing an event's work for it, and those seconds are not free either.
         deep = [x for x in events if x.lowest_w < x.baseline_w]
         self._ordinary.follow(snapshot, holding)
-        limited = holding & (~self._ordinary.halls | covered(events, history))
-        limited |= covered([*acting, *deep], history) | self._ordinary.bound_unseen(snapshot)
+        limited = holding & (~self._ordinary.halls | covered(events, scopes))
+        limited |= covered([*acting, *deep], scopes) | self._ordinary.bound_unseen(snapshot)
         # A restored site raises nothing until it has its shares again, and may be holding one.
         limited |= self._commitments.some_unknown
         begins = bool((limited & ~history.held).any())
@@ -76,8 +76,8 @@ class HallHolds:
     def unlogged(self) -> LoggedHolds | None:
         """The holds as they stand, unless the log has them so."""
         history, logged = self._history, self._ledger.state.loads.holds
-        names = self._inventory.site.halls
-        free = {names[hall]: history.free[hall] for hall in np.flatnonzero(history.held).tolist()}
+        names, held = self._inventory.scopes.names, np.flatnonzero(~history.is_free[:WHOLE_SITE])
+        free = {names(scope).name or "": history.free[scope] for scope in held.tolist()}
         last_s = {name: spans.last_s for name, spans in free.items()}
         logged_s = {name: x[-1].end_s if x else -np.inf for name, x in logged.halls.items()}
         if last_s == logged_s:
@@ -95,9 +95,10 @@ class HallHolds:
         goes_on = history.held.any() or commitments.acting or commitments.begun(now)
         if may_have_ended and not goes_on:
             return
-        index_of = self._inventory.hall_index
+        scopes = self._inventory.scopes
+        index_of = {scopes.names(scope).name: scope for scope in scopes.recorded}
         by_scope = {index_of[name]: x for name, x in logged.halls.items() if name in index_of}
-        history.held[list(by_scope)] = True
+        history.held[[scope for scope in by_scope if scope < scopes.halls]] = True
         for scope, spans in (*by_scope.items(), (WHOLE_SITE, logged.site)):
             if spans and history.free[scope].last_s < spans[-1].end_s:
                 history.free[scope].adopt(spans)
@@ -107,8 +108,8 @@ class HallHolds:
         inventory, allocations = self._inventory, snapshot.allocations
         # Jobs that have started since are no part of coming back, and may never stop coming.
         were_held = (allocations.token <= self._last_held_token) | allocations.unparked
-        wanted_w = inventory.by_hall(waiting_w * were_held)
-        halls = wanted_w > RECOVERED * inventory.by_hall(snapshot.estimate_w)
+        wanted_w = inventory.by_scope(waiting_w * were_held)
+        halls = (wanted_w > RECOVERED * inventory.by_scope(snapshot.estimate_w))[: inventory.halls]
         halls[inventory.hall[snapshot.returning]] = True
         for job in allocations.interrupted.values() if self._ledger.job_counts["parked"] else ():
             home = inventory.site.index_of.get(job.servers[0])

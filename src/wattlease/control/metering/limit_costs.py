@@ -7,7 +7,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.metering.costs import Costs
 from wattlease.control.metering.throughput import JobProgress
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.servers.allocations import Allocations
 from wattlease.ledger.teams import TimeLost
 from wattlease.model.timing import LeaseTime
 
@@ -17,14 +17,19 @@ is not yet logged, from all jobs alike."""
 
 
 class LimitCosts:
-    def __init__(self, commitments: Commitments, decisions: Decisions) -> None:
+    def __init__(
+        self, allocations: Allocations, commitments: Commitments, decisions: Decisions
+    ) -> None:
         self._commitments, self._decisions = commitments, decisions
+        self._allocations = allocations
         self._costs, self.log_at = Costs(), NEVER
 
     def charge(self, progress: JobProgress, unpaid_s: Floats, now: LeaseTime) -> None:
         """`unpaid_s` is what each job has lost since the last call, and no event has paid for."""
-        if scopes := [limit.scope for limit in self._commitments.moving.limits]:
-            lost_s = unpaid_s * (np.isin(progress.halls, scopes) | (WHOLE_SITE in scopes))
+        if scopes := {limit.scope for limit in self._commitments.moving.limits}:
+            lost_s = unpaid_s * np.any(
+                [progress.within(x, self._allocations) for x in scopes], axis=0
+            )
             self._costs.add(progress.numbers, lost_s * (progress.values > 0))
             self.log_at = min(self.log_at, now + LOG_S)
         if now >= self.log_at:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.decisions import Decisions
+from wattlease.control.limits import title_of
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.metering.history import Second
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -33,10 +34,12 @@ class LimitRecorder:
                 self.decisions.decide((self, name), self._watched(record, snapshot))
 
     def _watched(self, record: StandingRecord, snapshot: SiteSnapshot) -> StandingWatched:
-        at_s, scope = snapshot.calendar_s, snapshot.inventory.scope(record.request.hall)
+        at_s, scope = snapshot.calendar_s, snapshot.inventory.scope_of(record.request)
         judge = StandingJudge(record, at_s)
         seconds = self.baselines.history.since(judge.watch.until_s - 1)
-        judge.weigh({int(x.calendar_s): _sample(x, scope) for x in seconds if x.calendar_s < at_s})
+        title = title_of("standing limit", record.request.id)
+        seconds = [x for x in seconds if x.has(scope, title) and x.calendar_s < at_s]
+        judge.weigh({int(x.calendar_s): _sample(x, scope, title) for x in seconds})
         findings = None if judge.findings == record.findings else judge.findings
         load_w = self.baselines.load_w(snapshot, scope)
         return StandingWatched(
@@ -44,7 +47,7 @@ class LimitRecorder:
         )
 
 
-def _sample(second: Second, scope: int) -> SampledSecond:
-    low_w = second.least_w[scope] if second.least_w else 0.0
-    high_w = second.most_w[scope] if second.most_w else NEVER
-    return SampledSecond(low_w, second.power_w[scope], high_w, second.work_share)
+def _sample(second: Second, scope: int, title: str) -> SampledSecond:
+    power_w, _, low_w, high_w = second.of(scope, title)
+    high_w = NEVER if high_w is None else high_w
+    return SampledSecond(low_w or 0.0, power_w, high_w, second.work_share)

@@ -11,7 +11,7 @@ from wattlease.control.arrays import Mask
 from wattlease.control.limits import Limit
 from wattlease.control.metering.history import History
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 
@@ -24,7 +24,10 @@ REACHED = 0.95
 
 
 class OrdinaryHalls:
-    def __init__(self, history: History, commitments: Commitments, now: LeaseTime) -> None:
+    def __init__(
+        self, scopes: Scopes, history: History, commitments: Commitments, now: LeaseTime
+    ) -> None:
+        self._scopes = scopes
         self._history, self._commitments = history, commitments
         self._lowered_at = np.full(len(history.held), now)
         # A new leader cannot tell, and a baseline that is too low only makes the site give more.
@@ -34,16 +37,14 @@ class OrdinaryHalls:
         """Some limit is now taking power from the halls that are `lowered`."""
         now, free = snapshot.now, self._history.free
         self._lowered_at[lowered] = now
-        stale = [spans.last_s < snapshot.calendar_s - STALE_S for spans in free[:WHOLE_SITE]]
+        stale = [spans.last_s < snapshot.calendar_s - STALE_S for spans in free[: len(lowered)]]
         lasting = (self.halls | stale) & (now < self._lowered_at + RELEASED_S)
         self.halls = lasting & self._long_under_a_limit(now)
 
     def at_their_limits(self, snapshot: SiteSnapshot) -> Mask:
         """While a limit keeps moving, raises never end. So this shows that a recovery is over."""
         standing = (x for x in self._commitments.begun(snapshot.now) if x.moving)
-        return self.halls & covered(
-            [x for x in standing if _is_reached(x, snapshot)], self._history
-        )
+        return self.halls & covered([x for x in standing if _is_reached(x, snapshot)], self._scopes)
 
     def bound_unseen(self, snapshot: SiteSnapshot) -> Mask:
         """The held halls that a standing limit would still hold down, if no lease had lapsed.
@@ -56,20 +57,21 @@ class OrdinaryHalls:
         binding = [
             x
             for x in self._commitments.begun(snapshot.now)
-            if x.moving and _reaches(load_w[x.outer], x, snapshot)
+            if x.moving
+            and (not self._scopes.is_recorded(x.scope) or _reaches(load_w[x.scope], x, snapshot))
         ]
-        lapsing = inventory.by_hall(snapshot.silent) > 0
-        return covered(binding, self._history) & self._history.held & lapsing & ~self.halls
+        lapsing = self._scopes.halls_with(snapshot.silent)
+        return covered(binding, self._scopes) & self._history.held & lapsing & ~self.halls
 
     def _long_under_a_limit(self, now: LeaseTime) -> Mask:
         bands = self._commitments.moving.bands
-        return covered([x.limit for x in bands if x.periods[0][0] < now - STALE_S], self._history)
+        return covered([x.limit for x in bands if x.periods[0][0] < now - STALE_S], self._scopes)
 
 
-def covered(limits: list[Limit], history: History) -> Mask:
+def covered(limits: list[Limit], scopes: Scopes) -> Mask:
     """The halls to which any of these limits applies."""
-    scopes = {limit.outer for limit in limits}
-    return np.array([bool({hall, WHOLE_SITE} & scopes) for hall in range(len(history.held))])
+    halls = scopes.halls_of({limit.scope for limit in limits})
+    return np.array([hall in halls for hall in range(scopes.halls)])
 
 
 def _is_reached(limit: Limit, snapshot: SiteSnapshot) -> bool:

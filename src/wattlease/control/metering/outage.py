@@ -43,31 +43,33 @@ class OutageBackfill:
         told: dict[tuple[int, int], list[tuple[float, ...]]] = {}
         for tally in tallies:
             row = tally.stamp + offset_s, tally.power_w, tally.fresh_w, tally.high_w or NEVER
-            told.setdefault((tally.group, tally.hall), []).append(row)
+            told.setdefault((tally.group, tally.section), []).append(row)
         for part, rows in told.items():
             self._series.setdefault(part, {})[relay] = Told(*np.array(sorted(rows)).T)
 
     def fill(self, overhead_w: float, now: LeaseTime) -> None:
         """Call once, before this leader's first reading."""
         inventory, history, clock = self.inventory, self.history, self.clock
+        scopes = inventory.scopes
         last_at = history.last_s - clock.seconds(0)
         if now - last_at < GAP_S:
             return
-        parts = np.unique(np.stack([inventory.first_relay, inventory.hall]), axis=1).T.tolist()
-        series = [list(self._series.get((group, hall), {}).values()) for group, hall in parts]
+        parts = np.unique(np.stack([inventory.first_relay, scopes.section]), axis=1).T.tolist()
+        series = [list(self._series.get((group, at), {}).values()) for group, at in parts]
         if not all(series):
             return
         longest = [max(each, key=lambda told: len(told.at)) for each in series]
         first_at = max(last_at + STEP_S, *(told.at[0] for told in longest))
         times = np.arange(first_at, min(told.at[-1] for told in longest), STEP_S)
-        power_w, fresh_w, low_w, high_w = np.zeros((4, len(times), inventory.halls + 1))
-        for (group, hall), told, both in zip(parts, longest, series, strict=True):
-            its = (inventory.first_relay == group) & (inventory.hall == hall)
+        power_w, fresh_w, low_w, high_w = np.zeros((4, len(times), len(scopes.recorded)))
+        for (group, section), told, both in zip(parts, longest, series, strict=True):
+            its = (inventory.first_relay == group) & (scopes.section == section)
+            has = [x for x in scopes.recorded if section in scopes.sections_of(x)]
             read_w, unread_w = self._split_w(times, told, its & self.allocations.confirmed_off)
-            fresh_w[:, [hall, -1]] += read_w[:, None]
-            power_w[:, [hall, -1]] += (read_w + unread_w)[:, None]
-            low_w[:, [hall, -1]] += proved_by_any_w(times, both)[:, None]
-            high_w[:, [hall, -1]] += bounded_w(times, both)[:, None]
+            fresh_w[:, has] += read_w[:, None]
+            power_w[:, has] += (read_w + unread_w)[:, None]
+            low_w[:, has] += proved_by_any_w(times, both)[:, None]
+            high_w[:, has] += bounded_w(times, both)[:, None]
         most_w = np.minimum(high_w, inventory.by_scope(inventory.peak_w))
         doubts_w = np.stack([power_w - fresh_w, np.maximum(most_w - power_w, 0)], axis=1)
         power_w[:, -1] += overhead_w
@@ -108,9 +110,8 @@ class OutageBackfill:
         held_from = np.full(inventory.halls, NEVER)
         for event in self.ledger.open_events.values():
             if event.cancelled_at is None or (event.due - event.end).total_seconds() < lead:
-                scope = inventory.scope(event.request.hall)
-                halls = held_from[slice(None) if scope == WHOLE_SITE else slice(scope, scope + 1)]
-                np.minimum(halls, self.clock.lease_time(event.due) - lead, out=halls)
+                halls = list(inventory.scopes.halls_of([inventory.scope_of(event.request)]))
+                np.minimum.at(held_from, halls, self.clock.lease_time(event.due) - lead)
         return held_from
 
 
@@ -138,7 +139,7 @@ def run_down_w(
         done = float(np.interp(at_s, course_s, (0, 1)))
         return capped_w * done + np.array(contact.power_w) * (1 - done)
 
-    overhead_w = np.append(np.zeros(inventory.halls), beyond_w)
+    overhead_w = np.append(np.zeros(len(capped_w) - 1), beyond_w)
     first_s = max(history.last_s, now_s - BASELINE_S) + STEP_S
     for at_s in np.arange(first_s, now_s, STEP_S).tolist():
         guess_w, bounds_w = power_w(at_s), (np.zeros_like(capped_w), capped_w + NEVER)

@@ -2,8 +2,6 @@
 
 from dataclasses import InitVar, dataclass
 
-import numpy as np
-
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.decisions import Decisions
 from wattlease.control.load.keeper import LoadKeeper
@@ -88,12 +86,12 @@ class PowerRecorder:
         self._untraced = False
 
     def sample(self, snapshot: SiteSnapshot, overcount_j: Floats) -> bool:
-        """True if a second is complete. Earlier samples had `overcount_j` too much in each hall."""
+        """True if a second is complete. Earlier samples had `overcount_j` too much, by section."""
         history = self.history
         self.loads.advance(snapshot, history.held)
         if history.held.any() or self.recorder.busy:
             self.recorder.note_exits(snapshot.now)
-        self._overcount_j = self._overcount_j + np.append(overcount_j, overcount_j.sum())
+        self._overcount_j = self._overcount_j + self.inventory.scopes.from_sections(overcount_j)
         self._crashes.note(snapshot)
         whole = history.close_second(snapshot.calendar_s)
         # A recovery is timed to a part of a second, and a site meter is checked against each round.

@@ -9,8 +9,8 @@ from wattlease.control.bounds.readings import unmeasured_scopes, witnessed
 from wattlease.control.metering.history import Contact, History, Second
 from wattlease.control.metering.likely_overhead import Servers
 from wattlease.control.metering.outage import run_down_w
-from wattlease.control.metering.racks import rack_seconds
 from wattlease.control.metering.site_meter import SiteMeterValidator
+from wattlease.control.metering.unrecorded import unrecorded_seconds
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
@@ -59,7 +59,7 @@ class Sampler:
             high_w.tolist(),
         )
         sample = Second(
-            self.clock.seconds(now), *columns, racks=rack_seconds(snapshot, self.commitments)
+            self.clock.seconds(now), *columns, others=unrecorded_seconds(snapshot, self.commitments)
         )
         due = (limit.due for limit in begun if limit.scope == WHOLE_SITE and limit.due <= now)
         self.site_meter.correct(sample, now, max(due, default=NEVER))

@@ -17,8 +17,8 @@ from wattlease.model.baselines import EXACT
 class StartLoads:
     """It is the mean of the scope's last free seconds, if those came just before the start.
 
-    A scope that is held down has only old ones, even if just one of its racks is held. A rack has
-    none at all. For those, the table of loads says what there is now.
+    A scope that is held down has only old ones, even if just one of its racks is held. A row or a
+    rack has none at all. For those, the table of loads says what there is now.
     """
 
     ledger: Ledger
@@ -45,7 +45,7 @@ class StartLoads:
             history.named_periods(scope, start_s),
         )
         stale = bool(read) and (event.start - read[0].since).total_seconds() >= FRESH_S
-        if event.request.drop_mw or not (stale or event.request.rack):
+        if event.request.drop_mw or not (stale or not event.is_sold):
             return StartLoad(event.start, periods, counts_a_rise=True)
         if (left_w := self._noted_w.get((event.request.id, event.start))) is None:
             return None
@@ -53,8 +53,6 @@ class StartLoads:
         return StartLoad(event.start, periods, left_w if is_news else None, counts_a_rise=True)
 
     def _load_w(self, snapshot: SiteSnapshot, scope: int) -> float:
-        if snapshot.inventory.scopes.is_rack(scope):
-            return float(self.baselines.power_w(snapshot, scope))
         return float(self.baselines.start_load_w(snapshot, scope))
 
 

@@ -23,11 +23,21 @@ class JobProgress(NamedTuple):
 
     numbers: Ints
     """0 for load that belongs to no known job."""
-    halls: Ints
+    heads: Ints
+    """Its first server, or the one that it last had."""
     values: Floats
     speeds: Floats
     """Without the stalls of routine checkpoints, which are no event's doing."""
     stalled_speeds: Floats
+
+    def within(self, scope: int, allocations: Allocations) -> Mask:
+        """The jobs that have a server in a scope, or that may have left it for its sake."""
+        inventory = allocations.inventory
+        inside = inventory.within(scope)
+        if scope < inventory.halls:
+            return inside[self.heads]
+        there: Mask = np.isin(self.numbers, allocations.number[inside])
+        return there | (inside[self.heads] & inventory.scopes.is_recorded(scope))
 
     @property
     def work_share(self) -> float:
@@ -67,7 +77,7 @@ class Throughput:
             charged = np.where(leaving, speeds, self.speeds(snapshot, saves_stall=False))
         return JobProgress(
             np.append(numbers, np.array([job.number for job in away], int)),
-            inventory.hall[np.append(heads, np.array(last_on, int))],
+            np.append(heads, np.array(last_on, int)),
             np.append(values, [allocations.weight_of(job) * job.spec.servers for job in away]),
             *(np.append(each[of_part], np.zeros(len(away))) for each in (charged, speeds)),
         )

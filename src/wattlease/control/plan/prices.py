@@ -2,8 +2,9 @@
 
 At a given price each unit runs at the power where its last watt just earns that price, or pauses if
 that earns more. A scope's price is the lowest at which it keeps within its aim. A watt costs the
-highest price of the scopes that it is drawn in: its rack's, its hall's or the site's. A unit
-that lies in several places pays the mean over its watts.
+highest price of the scopes that it is drawn in, as long as those lie one inside the other. Where
+limited scopes overlap only in part, as two feeds do, it costs the sum of their prices instead. A
+unit that lies in several places pays the mean over its watts.
 
 All prices here are logarithms, and rows are the parts of units.
 """
@@ -23,7 +24,7 @@ FREE = -1e3
 BISECTIONS = 22
 """They narrow a price to a hundred-thousandth, which moves no cap by a watt."""
 MOST_SWEEPS = 30
-"""Scopes that share a unit move each other's prices, so each is priced up to this many times."""
+"""Scopes that interact move each other's prices, so each is priced up to this many times."""
 MOST_PRICINGS = 120
 """Of all scopes together, so that a round stays short. Stopping early costs work, and no aim."""
 SAME_PRICE = 1e-3
@@ -92,26 +93,18 @@ class Demand(NamedTuple):
 
 
 class Zones:
-    """Where each unit draws its watts. A zone is the servers that lie in the same limited scopes.
-
-    Zone `n` is what lies in `scopes[n]` and in no smaller one of them. The last zone lies in none.
-    """
+    """Where each unit draws its watts. A zone is the servers in the same limited scopes."""
 
     def __init__(self, units: Units, scopes: Sequence[int], span_w: Floats) -> None:
         """`span_w` is by part: what each of its servers draws above idle."""
         tree, parts = units.scopes, units.parts
-        self.scopes = sorted(scopes, key=lambda scope: (-len(tree.path(scope)), scope))
-        """The smallest first."""
-        paths = [*map(tree.path, self.scopes), ()]
-        self._lies_in = np.array([[scope in path for scope in self.scopes] for path in paths], bool)
-        self._by_server = np.full(len(units.row), len(scopes), np.int16)
-        for zone, scope in reversed(list(enumerate(self.scopes))):
-            np.putmask(self._by_server, tree.within(scope), zone)
+        self.scopes = sorted(scopes, key=tree.inner_first)
+        self._by_server, self._lies_in, self._nested = tree.zones(tuple(self.scopes))
         self._by_part = self._by_server[units.head[parts.heads]].astype(np.intp)
-        self._is_one = bool((self._by_server == self._by_server[0]).all())
+        self._is_one = len(self._lies_in) == 1
         self._mix = np.full(parts.count, -1)
         """By part: its unit's row in `_mixes`, or -1 if that unit lies in one zone."""
-        self._mixes: Floats = np.zeros((0, len(paths)))
+        self._mixes: Floats = np.zeros((0, len(self._lies_in)))
         """For each unit that lies in several zones: the share of its watts in each."""
         if not self._is_one:
             self._find_mixes(units, span_w)
@@ -130,6 +123,11 @@ class Zones:
     def share_a_unit(self) -> bool:
         return bool(len(self._mixes))
 
+    @property
+    def interact(self) -> bool:
+        """Whether one scope's price can change what a scope that was priced before it draws."""
+        return self.share_a_unit or not self._nested
+
     def priced(self, prices: Floats) -> Mask:
         """The servers that lie in a scope whose limit binds. `prices` has one for each scope."""
         return pick(self._by_zone(prices) > FREE, self._by_server)
@@ -147,7 +145,11 @@ class Zones:
         return paid
 
     def _by_zone(self, prices: Floats) -> Floats:
-        return np.where(self._lies_in, prices, FREE).max(axis=1)
+        each = np.where(self._lies_in, prices, FREE)
+        highest: Floats = each.max(axis=1)
+        if self._nested:
+            return highest
+        return np.where(highest > FREE, np.logaddexp.reduce(each, axis=1), FREE)
 
 
 @dataclass(frozen=True)
@@ -163,7 +165,7 @@ class Market:
         """For each of `zones.scopes`: the lowest price that meets its aim, or else the highest."""
         free = np.full(len(self.demands), FREE)
         prices = self._sweep(aims_w, pause_price, free, free)
-        if len(prices) == 1 or not self.zones.share_a_unit:
+        if len(prices) == 1 or not self.zones.interact:
             return prices
         for _ in range(min(MOST_SWEEPS, 1 + MOST_PRICINGS // len(prices))):
             before, prices = prices, self._sweep(aims_w, pause_price, prices, free)
@@ -198,7 +200,7 @@ class Market:
         if fits(least):
             return least
         # A shared unit already pays in another scope, so a price far under `lowest` can tip it.
-        low = max(self.lowest - TIPPING * self.zones.share_a_unit, least)
+        low = max(self.lowest - TIPPING * self.zones.interact, least)
         high = self.highest
         for _ in range(BISECTIONS):
             middle = (low + high) / 2

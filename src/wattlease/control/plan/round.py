@@ -231,7 +231,7 @@ def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
 
 def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
     taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.free_high_w))
-    return view.inventory.scopes.any_by_hall(goal.priced | taken)
+    return view.inventory.scopes.halls_with(goal.priced | taken)
 
 
 def _without(raises: Raises, view: SiteSnapshot, falls: Falls, backstops: Backstops) -> Raises:

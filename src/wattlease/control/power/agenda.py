@@ -7,7 +7,7 @@ from the present state, so a new leader arrives at the same one.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 from wattlease.control.arrays import LONG_AGO, NEVER
@@ -65,7 +65,7 @@ class Agenda:
         self._acting = acting
         self._busy_s = busy_s
         site = floor_cache.snapshot.inventory.site
-        self._site = site
+        self._site, self._scopes = site, floor_cache.snapshot.inventory.scopes
         self.lead_s = lead_s(site.timing, site.ratings)
         self._delay: Limit | None = None
         self._asked: Asked | None = None
@@ -296,7 +296,7 @@ class Agenda:
     def can_wait_for(self, hall: int, ends_at: LeaseTime, delay_s: float) -> bool:
         """Whether a job whose time limit ends it then may be held up for so long."""
         return not any(
-            ends_at < last_end <= ends_at + delay_s and limit.covers(hall)
+            ends_at < last_end <= ends_at + delay_s and self._scopes.touches(limit.scope, hall)
             for limit, last_end in self._counting_on_ends
         )
 
@@ -330,11 +330,11 @@ class Agenda:
         return limit.due - self.lead_s - PARK_FINISH_S
 
     def _place(self, finder: SlotFinder, need: Need, draft: Limit | None = None) -> Slot:
-        scope = need.limit.outer
+        scope = need.limit.scope
         if scope not in self._paused and need.count:
             windows = ((self._parked_by(x), x.end) for x, _ in self._pausing(scope))
             self._paused[scope] = merged([*windows, *self._standstills])
-        drafts = [draft] if draft and draft.meets(scope) else []
+        drafts = [draft] if draft and self._scopes.share_a_hall(draft.scope, scope) else []
         more = [(self._parked_by(x), x.end) for x in drafts]
         by = self._parked_by(need.limit) - self._power_off_s(need)
         slot = finder.place(need, by, self._paused.get(scope, []), more)
@@ -355,8 +355,9 @@ class Agenda:
     def _pausing(self, scope: int) -> list[tuple[Limit, float]]:
         """The limits that may pause its jobs that could be parked, and what each needs of those."""
         if scope not in self._pausers:
-            needs_w = [(x, self._by_pauses_w(x)) for x in self.limits if x.meets(scope)]
-            bands = (band for band in self._band_layers if band.limit.meets(scope))
+            meets = partial(self._scopes.share_a_hall, scope)
+            needs_w = [(x, self._by_pauses_w(x)) for x in self.limits if meets(x.scope)]
+            bands = (band for band in self._band_layers if meets(band.scope))
             needs_w += ((band.limit, band.by_pauses_w(self.floor_cache)) for band in bands)
             self._pausers[scope] = [(limit, w) for limit, w in needs_w if w > 0 and limit.lowers]
         return self._pausers[scope]

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from wattlease.control.power.arrivals import Arrivals
 from wattlease.control.power.bands import Band
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.load import Arrival
-from wattlease.control.scopes import WHOLE_SITE, Scopes
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.estimator import Measurements
 from wattlease.control.servers.grants import Grants
@@ -25,6 +26,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.model.site import Site
 from wattlease.replication.clock import CalendarClock
 
+Scoped = TypeVar("Scoped", Limit, Band)
 _CARRIED = ("cap_w", "run", "sequence", "owed_since")
 _CARRIED_SWITCHES = ("off_at", "dark", "unreachable")
 """Of a `ServerTable`: what a successor would soon know too."""
@@ -47,8 +49,8 @@ def agenda_for(allocations: Allocations, present: Agenda, clock: CalendarClock) 
     if was.kept_on is not None:
         kept_on |= np.append(was.kept_on, False)[_rows_in(old, site)]
     floor_cache = FloorCache(snapshot, rates, lambda _: let_in, arrivals.returning, kept_on=kept_on)
-    limits = [_rescoped(x, seen.inventory.scopes, snapshot.inventory) for x in present.limits]
-    bands = tuple(_rescoped_band(x, old, snapshot.inventory) for x in present.standby.bands)
+    limits = [_rescoped(x, seen.inventory, snapshot.inventory) for x in present.limits]
+    bands = tuple(_rescoped(x, seen.inventory, snapshot.inventory) for x in present.standby.bands)
     return present.under(floor_cache).of(limits).standing(present.standby._replace(bands=bands))
 
 
@@ -97,12 +99,5 @@ def _renumbered(arrivals: Sequence[Arrival], old: Site, site: Site) -> list[Arri
     ]
 
 
-def _rescoped(limit: Limit, old: Scopes, inventory: Inventory) -> Limit:
-    hall, rack = old.names(limit.scope)
-    rack_hall = None if rack is None else inventory.scope(hall)
-    return replace(limit, scope=inventory.scopes.named(hall, rack), rack_hall=rack_hall)
-
-
-def _rescoped_band(limit: Band, old: Site, inventory: Inventory) -> Band:
-    scope = WHOLE_SITE if limit.scope == WHOLE_SITE else inventory.scope(old.halls[limit.scope])
-    return replace(limit, scope=scope)
+def _rescoped(promise: Scoped, old: Inventory, new: Inventory) -> Scoped:
+    return replace(promise, scope=new.scopes.named(*old.scopes.names(promise.scope)))

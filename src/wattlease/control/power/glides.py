@@ -3,7 +3,7 @@
 A *glide* is a limit that nobody was promised. It sinks evenly, and arrives at its event's target
 when shedding would otherwise begin, so the event keeps all of its lead for faults. It begins as
 late as the usual pace allows. If that is already past, it begins now and is as steep as it must be.
-Glides in different halls or racks take turns, as `shared_pace` explains.
+Glides in different scopes take turns, as `shared_pace` explains.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -136,7 +136,9 @@ class Glides:
         """One that follows a lower target in its scope is left out, since its line is higher."""
         commitments, now = self._commitments, view.now
         # Every scope that has a limit may need its turn in the same stretch of time.
-        slowest_w = pace_w / (1 + view.inventory.halls + len(commitments.on_racks()))
+        slowest_w = pace_w / (
+            len(view.inventory.scopes.recorded) + len(commitments.in_unrecorded())
+        )
         horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
         near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
         near = [x for x in near if x.lowers and not commitments.is_withheld(x)]
@@ -190,9 +192,10 @@ class Glides:
                 groups.append([fall])
             else:
                 gentle.append(fall)
-        self.coming_w = next_minute_w(gentle, pace_w)
+        self.coming_w = next_minute_w(gentle, pace_w, scopes := view.inventory.scopes)
         for falls in (*groups, gentle):
-            for (limit, *_), room_w in zip(falls, take_turns(falls, pace_w, step_s), strict=True):
+            rooms_w = take_turns(falls, pace_w, step_s, scopes)
+            for (limit, *_), room_w in zip(falls, rooms_w, strict=True):
                 yield limit, spill(limit.scope).inside_w(max(room_w - lapsing_w[limit.identity], 0))
 
 

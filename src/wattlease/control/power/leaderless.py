@@ -31,18 +31,20 @@ class Flight(NamedTuple):
 
 
 def flights(limits: Iterable[Limit], view: SiteSnapshot) -> dict[LimitId, Flight]:
-    """For those that caps alone would not meet. Relays know of no racks."""
+    """For those that caps alone would not meet. Relays know of no rows or racks."""
     site, found = view.inventory.site, dict[LimitId, Flight]()
     pace_w, pausing_w = ramp_limit.fall_pace_w_per_s(site), paused_w(view) * view.controlled
     capping_w = capped_w(view) * view.controlled
     last_s = quick_s(site.timing, view.ratings) + site.timing.failover_s
+    scopes = view.inventory.scopes
     later: list[tuple[Limit, LeaseTime]] = []
-    for limit in sorted((x for x in limits if x.rack_hall is None), key=lambda x: -x.due):
+    for limit in sorted((x for x in limits if scopes.is_recorded(x.scope)), key=lambda x: -x.due):
         needed_w = gap_w(limit, view)
         left_w = needed_w - view.inventory.total(capping_w, limit.scope)
         left_w = min(left_w, view.inventory.total(pausing_w, limit.scope))
         if left_w > 0 and not is_sudden(needed_w, limit, view):
-            taken_from = min((at for x, at in later if not x.meets(limit.scope)), default=NEVER)
+            others = (at for x, at in later if not scopes.nest(x.scope, limit.scope))
+            taken_from = min(others, default=NEVER)
             ends_at, length_s = min(limit.due - last_s, taken_from), left_w / pace_w
             # Stairs that would lie in the past would all be taken at once.
             ends_at = min(max(ends_at, view.now + length_s), limit.due - last_s)

@@ -78,7 +78,7 @@ class MovingLimits:
     def band(self, record: StandingRecord, now: LeaseTime) -> Band:
         request = record.request
         period = self.clock.lease_time(record.start), min(self._end(record), now + HORIZON_S)
-        scope, floor_w = self.inventory.scope(request.hall), request.floor_mw * 1e6
+        scope, floor_w = self.inventory.scope_of(request), request.floor_mw * 1e6
         return Band(
             request.id,
             0.0,

@@ -19,9 +19,10 @@ from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.depths import Depths
 from wattlease.control.power.floor_cache import most_w
-from wattlease.control.scopes import WHOLE_SITE
+from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.minute_ramp import MINUTE_S
+from wattlease.model.tree import added_up
 
 
 class OwedFall(NamedTuple):
@@ -53,11 +54,6 @@ def is_steep(limit: Limit, view: SiteSnapshot) -> bool:
     return view.now < limit.due and _asks_steeply(limit, view)
 
 
-def _overlap(one: Limit, other: Limit) -> bool:
-    """Whether they have any server in common."""
-    return any(a.scope in (b.scope, b.outer, WHOLE_SITE) for a, b in ((one, other), (other, one)))
-
-
 def turn_takers(limits: list[Limit]) -> list[Limit]:
     """These, first due first, less the steps between a standing limit's first two and its last.
 
@@ -70,22 +66,18 @@ def turn_takers(limits: list[Limit]) -> list[Limit]:
     return [x for x in limits if x.identity not in between]
 
 
-def at_the_meter_w(falls: Iterable[OwedFall]) -> float:
+def at_the_meter_w(falls: Iterable[OwedFall], scopes: Scopes) -> float:
     """What these falls add up to. A rack's counts toward its hall's, and a hall's the site's."""
-    deepest_w: dict[tuple[int, int], float] = {}
+    deepest_w: dict[int, float] = {}
     for limit, fall_w, _ in falls:
-        place = limit.outer, limit.scope
-        deepest_w[place] = max(fall_w, deepest_w.get(place, 0.0))
-    site_w, halls_w = deepest_w.pop((WHOLE_SITE, WHOLE_SITE), 0.0), 0.0
-    for hall in {outer for outer, _ in deepest_w}:
-        own_w = deepest_w.pop((hall, hall), 0.0)
-        halls_w += max(own_w, sum(x for (outer, _), x in deepest_w.items() if outer == hall))
-    return max(site_w, halls_w)
+        deepest_w[limit.scope] = max(fall_w, deepest_w.get(limit.scope, 0.0))
+    around = {x: [outer for outer in deepest_w if scopes.lies_in(x, outer)] for x in deepest_w}
+    return added_up(deepest_w, around.__getitem__)
 
 
-def elsewhere_w(limit: Limit, falls: Iterable[OwedFall]) -> float:
-    """The same, for those that have no server in common with this limit."""
-    return at_the_meter_w(x for x in falls if not _overlap(limit, x.limit))
+def elsewhere_w(limit: Limit, falls: Iterable[OwedFall], scopes: Scopes) -> float:
+    """The same, for those whose scopes neither lie in this limit's nor have all of it."""
+    return at_the_meter_w((x for x in falls if not scopes.nest(limit.scope, x.limit.scope)), scopes)
 
 
 def lapsing_w(view: SiteSnapshot) -> Floats:
@@ -105,7 +97,9 @@ def lapsing_elsewhere_w(limit: Limit, within_s: float, view: SiteSnapshot) -> fl
     return float(lapsing_w(view)[ending & ~view.inventory.within(limit.scope)].sum())
 
 
-def take_turns(falls: list[OwedFall], pace_w: float, step_s: float) -> Iterator[float]:
+def take_turns(
+    falls: list[OwedFall], pace_w: float, step_s: float, scopes: Scopes
+) -> Iterator[float]:
     """For each of these, which are first due first: how much of a fall it may leave for later.
 
     They are as they stood `step_s` ago. If the usual pace is too slow for some deadline, those that
@@ -114,22 +108,22 @@ def take_turns(falls: list[OwedFall], pace_w: float, step_s: float) -> Iterator[
     falls = [x._replace(fall_w=x.fall_w * (x.left_s > 0)) for x in falls]
     later_w, hurried_w = [0.0] * len(falls), pace_w
     for place in reversed(range(len(falls))):
-        left_s, owed_w = falls[place].left_s, at_the_meter_w(falls[: place + 1])
+        left_s, owed_w = falls[place].left_s, at_the_meter_w(falls[: place + 1], scopes)
         hurried_w = max(hurried_w, owed_w / max(left_s + step_s, 1e-9))
         later_w[place] = hurried_w * left_s
     for place, its in enumerate(falls):
         rooms_w = (
-            later_w[last] - elsewhere_w(its.limit, falls[: last + 1])
+            later_w[last] - elsewhere_w(its.limit, falls[: last + 1], scopes)
             for last in range(place, len(falls))
         )
         yield (room_w := max(min(rooms_w), 0.0))
         falls[place] = its._replace(fall_w=min(its.fall_w, room_w))
 
 
-def next_minute_w(falls: list[OwedFall], pace_w: float) -> float:
+def next_minute_w(falls: list[OwedFall], pace_w: float, scopes: Scopes) -> float:
     """How much of these, which are first due first, cannot be left until a minute from now."""
     owed_w = (
-        at_the_meter_w(falls[: place + 1]) - pace_w * max(its.left_s - MINUTE_S, 0.0)
+        at_the_meter_w(falls[: place + 1], scopes) - pace_w * max(its.left_s - MINUTE_S, 0.0)
         for place, its in enumerate(falls)
     )
     return max(0.0, *owed_w) if falls else 0.0
@@ -151,6 +145,7 @@ class SparePace:
         self._asked, self._promised, self._depths = asked, promised, depths
         self._view = view = depths.floor_cache.snapshot
         self._site = site = view.inventory.site
+        self._scopes = view.inventory.scopes
         self._needs_room = ramp_limit.has_minute_limit(site) and not asked.mandatory
         self._pace_w = ramp_limit.fall_pace_w_per_s(site)
         self._usual_w, self._left_s = ramp_limit.usual_move_w(site), asked.due - view.now
@@ -184,12 +179,12 @@ class SparePace:
         held = [x for x in self._falls if x.left_s <= 0]
         falls = sorted([*self._falls, OwedFall(asked, 0.0, self._left_s)], key=lambda x: x.left_s)
         for count, last in enumerate(falls[len(held) :], len(held) + 1):
-            paced_w = at_the_meter_w(held) + self._pace_w * last.left_s
+            paced_w = at_the_meter_w(held, self._scopes) + self._pace_w * last.left_s
             # What no longer fits before a deadline has fallen already.
-            begun_w = max(begun_w, at_the_meter_w(falls[:count]) - paced_w)
-            others_w = elsewhere_w(asked, falls[:count])
+            begun_w = max(begun_w, at_the_meter_w(falls[:count], self._scopes) - paced_w)
+            others_w = elsewhere_w(asked, falls[:count], self._scopes)
             others_w += lapsing_elsewhere_w(asked, last.left_s, self._view)
-            if last.left_s >= self._left_s and others_w > elsewhere_w(asked, held):
+            if last.left_s >= self._left_s and others_w > elsewhere_w(asked, held, self._scopes):
                 room_w = min(room_w, paced_w + begun_w - others_w)
         grown_w = self._inside_w(asked) - max(asked.baseline_w - asked.lowest_w, 0.0)
         return self._depths.spill(asked.scope).inside_w(room_w - self._pace_w * after_s) - grown_w
@@ -209,9 +204,11 @@ class SparePace:
         asked, view = self._asked, self._view
         if not drop_w:
             return 0.0
-        sooner = (x for x in self._near if x.due <= asked.due and _overlap(asked, x))
+        sooner = (
+            x for x in self._near if x.due <= asked.due and self._scopes.nest(asked.scope, x.scope)
+        )
         steep = (OwedFall(x, self._inside_w(x), 0.0) for x in sooner if is_steep(x, view))
-        made_w = max(asked.baseline_w - self._present_w(asked), at_the_meter_w(steep))
+        made_w = max(asked.baseline_w - self._present_w(asked), at_the_meter_w(steep, self._scopes))
         return max(drop_w - made_w, 0.0)
 
     @cached_property
@@ -242,7 +239,7 @@ class SparePace:
             recent = left_s > -MINUTE_S or self._behind_w(limit) > self._usual_w
             if recent and left_s - fall_w / self._pace_w < self._left_s + MINUTE_S:
                 claims.append(OwedFall(limit, fall_w, left_s))
-        return at_the_meter_w(claims)
+        return at_the_meter_w(claims, self._scopes)
 
     def _behind_w(self, limit: Limit) -> float:
         """What is left of a fall whose deadline has passed."""

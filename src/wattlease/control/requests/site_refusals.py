@@ -8,7 +8,7 @@ from wattlease.control.scopes import WHOLE_SITE
 from wattlease.ledger.state import Ledger
 from wattlease.model.lever import speed_floor
 from wattlease.model.site import Site
-from wattlease.model.site_diff import SiteDiff, some
+from wattlease.model.site_diff import SiteDiff, rewired, some
 
 
 def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
@@ -20,18 +20,20 @@ def start_caps_w(ledger: Ledger, site: Site) -> dict[str, float]:
 def ledger_refusals(diff: SiteDiff, ledger: Ledger) -> list[str]:
     """Those that need no reading and no agenda."""
     refusals = [*_stranded(diff, ledger), *_floors_moved(diff, ledger), *_switched(diff)]
-    for title, hall in ledger.halls_promised():
-        if hall not in diff.new.halls:
-            refusals.append(f"{title} is for hall {hall!r}, which would go")
-    for place, name in ledger.racks_promised().items():
-        old, new = (
-            {x.name for x in site.servers if (x.hall, x.rack) == place}
-            for site in (diff.old, diff.new)
-        )
-        if old != new:
-            refusals.append(
-                f"no server can join or leave rack {place[1]!r} until event {name!r} is over"
-            )
+    old, new = diff.old, diff.new
+    for where, title in ledger.scopes_promised().items():
+        if where.hall and not where.rack:
+            if where.hall not in new.halls:
+                refusals.append(f"{title} is for {where.title}, which would go")
+        elif where.scope in old.tree.feeds:
+            if where.scope not in new.tree.feeds or rewired(old, new, where):
+                refusals.append(
+                    f"no server can change to or from {where.title} until {title} is over"
+                )
+        elif old.servers_in(where) != new.servers_in(where) or (
+            where.scope and where.scope not in new.tree.rows
+        ):
+            refusals.append(f"no server can join or leave {where.title} until {title} is over")
     return refusals
 
 

@@ -1,17 +1,19 @@
 """Gives the names in a request the spellings that the log has. See `wattlease.model.names`."""
 
 from collections.abc import Container, Iterable
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from wattlease.ledger.state import Ledger
 from wattlease.model import api
+from wattlease.model.api import ProblemError
 from wattlease.model.names import Spellings, stored_id
 from wattlease.model.site import Site
+from wattlease.model.tree import Where
 
-_NAMES = ("id", "hall", "rack", "workload")
+_NAMES = ("id", "hall", "rack", "scope", "workload")
 _PARTS = ("event", "reserve", "standing", "schedule", "spec")
 _OF_EVENTS = (api.SubmitEvent, api.PreviewEvent, api.AmendEvent, api.CancelEvent)
 _OF_RESERVES = (api.BookReserve, api.PreviewReserve, api.CallReserve, api.CancelReserve)
@@ -41,15 +43,25 @@ def as_stored(request: api.Request, site: Site, ledger: Ledger) -> api.Request:
 
 
 def placed_as_in(old: Site, new: Site) -> Site:
-    """`new`, with the spellings of `old` for halls and racks. The same object if it has them."""
+    """`new`, with the spellings of `old` for its scopes. The same object if it has them."""
     halls, racks = (_changes(old.column(key), new.column(key)) for key in ("hall", "rack"))
+    halls |= _changes((x.name for x in old.scopes), (x.name for x in new.scopes if not x.hall))
     if not (halls or racks):
         return new
     servers = (
         replace(x, hall=halls.get(x.hall, x.hall), rack=racks.get(x.rack, x.rack))
         for x in new.servers
     )
-    return replace(new, servers=tuple(servers))
+    scopes = (
+        replace(
+            x,
+            name=(racks if x.hall else halls).get(x.name, x.name),
+            fed_by=tuple(halls.get(name, name) for name in x.fed_by),
+            hall=x.hall and halls.get(x.hall, x.hall),
+        )
+        for x in new.scopes
+    )
+    return replace(new, servers=tuple(servers), scopes=tuple(scopes))
 
 
 def _changes(old: Iterable[str], new: Iterable[str]) -> dict[str, str]:
@@ -65,10 +77,31 @@ def _respelled(request: Named, site: Site, ids: Container[str]) -> Named:
             changes[key] = part
         elif key in _NAMES and value and not value.isascii():
             changes[key] = stored_id(value, ids) if key == "id" else _in_site(key, site)(value)
+    if name := changes.get("scope", getattr(request, "scope", None)):
+        hall = changes.get("hall", getattr(request, "hall", None))
+        changes |= _where(cast(str, name), cast(str | None, hall), site)._asdict()
+        try:  # A new request, so that its own rules are checked.
+            return type(request)(**asdict(request) | changes)
+        except ValueError as error:
+            raise ProblemError("invalid", str(error)) from error
     return replace(request, **changes) if changes else request
+
+
+def _where(name: str, hall: str | None, site: Site) -> Where:
+    """A hall or a rack that is named as a scope is logged as that hall or rack."""
+    if hall is None and name in site.halls:
+        return Where(name)
+    if hall is None and Where(scope=name) in site.tree.declared:
+        return Where(scope=name)
+    halls = [x for x, rack in site.tree.racks if rack == name and hall in (None, x)]
+    if len(halls) > 1:
+        raise ProblemError("invalid", f"several halls have a rack {name!r}: name the hall too")
+    return Where(halls[0], name) if halls else Where(hall, name) if hall else Where(scope=name)
 
 
 def _in_site(key: str, site: Site) -> Spellings:
     if key == "workload":
         return Spellings(site.workload_named)
+    if key == "scope":
+        return Spellings([*site.halls, *(x.name for x in site.scopes), *site.column("rack")])
     return Spellings(site.halls if key == "hall" else site.column(key))

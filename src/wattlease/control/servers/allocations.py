@@ -97,12 +97,9 @@ class Allocations(JobColumns):
     def check(self) -> None:
         """Raise `ValueError` if the ledger, now up to date, uses what the site file lacks."""
         misfits = list(self._misfits.values())
-        for title, hall in self.ledger.halls_promised():
-            if hall not in self.inventory.hall_index:
-                misfits.append(f"{title} uses hall {hall!r}")
-        for place, name in self.ledger.racks_promised().items():
-            if place not in self.inventory.scopes.racks:
-                misfits.append(f"event {name!r} uses rack {place[1]!r}")
+        for where, title in self.ledger.scopes_promised().items():
+            if self.inventory.scopes.find(where) is None:
+                misfits.append(f"{title} uses {where.title}")
         if misfits:
             raise ValueError(
                 f"{misfits[0]}, which the site file no longer lists: put it back until that is over"

@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.draw_models import safe_caps_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
@@ -37,7 +38,7 @@ class Changes:
         self._running = np.zeros(count, bool)
         self._rise_cap_w: Floats = np.zeros(count, np.float32)
         self._last_w: Floats = np.zeros(count, np.float32)
-        self._overcount_j = np.zeros(inventory.halls)
+        self._overcount_j = np.zeros(inventory.scopes.sections)
         self.error_w = np.zeros(count, np.float32)
         """What its meter shows beyond its level."""
         self._error_samples = np.zeros(count, np.float32)
@@ -274,15 +275,17 @@ class Changes:
         return ~self._running & self._shows_what_lasts(slice(None))
 
     def errors_w(self, standing: Standing, stray: Mask) -> tuple[Floats, Floats]:
-        """By hall: what meters show beyond the levels, and the part of it on stopped servers.
+        """By scope: what meters show beyond the levels, and the part of it on stopped servers.
 
         Jobs that draw less than usual can take it back at any time, so a shortfall counts as none.
         """
-        by_hall, error_w = self._inventory.by_hall, self.error_w * standing.responsive
-        all_w = by_hall(error_w)
+        by_scope, error_w = self._inventory.by_scope, self.error_w * standing.responsive
+        all_w = by_scope(error_w)
         if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
-            all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        return np.maximum(all_w, 0), by_hall(error_w * self.at_rest)
+            all_w = all_w - np.minimum(by_scope(error_w * stray), 0)
+        all_w = np.maximum(all_w, 0)
+        all_w[WHOLE_SITE] = all_w[: self._inventory.halls].sum()
+        return all_w, by_scope(error_w * self.at_rest)
 
     def likely_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
         """Readings are a second old, so these servers, which are changing, go by the model."""
@@ -346,7 +349,7 @@ class Changes:
         over_w = np.minimum(likely_w[new], inventory.min_cap_w[new]) - self._reading_w[new]
         for_s = standing.now - started_at[first] - ratings.pause_settle_s / 2
         for_s = np.minimum(for_s, self._tried_s)
-        np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
+        np.add.at(self._overcount_j, inventory.scopes.section[new], over_w.clip(0) * for_s)
         # The model has only the middle of a swing, and a slow one stays at either end for long.
         margin_w, free_w = 2 * self._misread * draw_w, np.minimum(cap_w, likely_w[at])
         trough = (np.abs(draw_w - draws.low_w[at]) < margin_w) & (draw_w + 2 * margin_w < free_w)
@@ -370,8 +373,8 @@ class Changes:
         return float((np.minimum(cap_w, draws.high_w)[at] - draw_w)[late].sum())
 
     def take_overcount_j(self) -> Floats:
-        """By hall: energy in earlier snapshots that later news shows was not drawn."""
-        overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
+        """By section: energy in earlier snapshots that later news shows was not drawn."""
+        overcount_j, self._overcount_j = self._overcount_j, np.zeros_like(self._overcount_j)
         return overcount_j
 
     def _note_levels(
@@ -475,4 +478,8 @@ class Changes:
             return
         at, level_w = at[ended], level_w[ended]
         late_s = standing.now - standing.heard[at] + self._timing.renew_s / 2
-        np.add.at(self._overcount_j, self._inventory.hall[at], (self.was_w[at] - level_w) * late_s)
+        np.add.at(
+            self._overcount_j,
+            self._inventory.scopes.section[at],
+            (self.was_w[at] - level_w) * late_s,
+        )

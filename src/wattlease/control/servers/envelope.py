@@ -39,7 +39,7 @@ class Envelope:
     lapse_at: Floats
     """By when any lease that it may hold has ended, and its guard has seen to that."""
     error_w: Floats
-    """By hall: what the meters show beyond the levels."""
+    """By scope: what the meters show beyond the levels."""
     idle_errors_w: Floats
     """The part of that on servers that run nothing, which no order will change."""
     overhead_w: float
@@ -57,17 +57,14 @@ class Envelope:
         """The highest level that it has reported or may have been granted."""
 
     def offset_w(self, scope: int) -> float:
-        if scope == WHOLE_SITE:
-            return float(self.error_w.sum()) + self.overhead_w
-        if self.inventory.scopes.is_rack(scope):
-            return self._rack_error_w(scope, self.standing.responsive)
-        return float(self.error_w[scope])
+        if not self.inventory.scopes.is_recorded(scope):
+            return self._excess_w(scope, self.standing.responsive)
+        return float(self.error_w[scope]) + self.overhead_w * (scope == WHOLE_SITE)
 
     def idle_error_w(self, scope: int) -> float:
-        if self.inventory.scopes.is_rack(scope):
-            return self._rack_error_w(scope, self.standing.responsive & self.changes.at_rest)
-        errors_w = self.idle_errors_w
-        return max(float(errors_w.sum() if scope == WHOLE_SITE else errors_w[scope]), 0.0)
+        if not self.inventory.scopes.is_recorded(scope):
+            return self._excess_w(scope, self.standing.responsive & self.changes.at_rest)
+        return max(float(self.idle_errors_w[scope]), 0.0)
 
     @derived
     def dark(self) -> Mask:
@@ -95,9 +92,9 @@ class Envelope:
         cap_w = np.maximum(self.top_cap_w, self.inventory.knee_w)
         return select(settled | self.verified, cap_w, self.inventory.peak_w)
 
-    def _rack_error_w(self, rack: int, among: Mask) -> float:
-        """A rack has too few servers for one's shortfall to make up for another's excess."""
-        return self.inventory.total(excess(self.changes.error_w) * among, rack)
+    def _excess_w(self, scope: int, among: Mask) -> float:
+        """In a row or a rack, no server's shortfall makes up for another's excess."""
+        return self.inventory.total(excess(self.changes.error_w) * among, scope)
 
     def _unexplained_w(self) -> Floats:
         """A server that does not run the ledger's job may go on drawing what it was read at."""

@@ -10,10 +10,10 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.frozen import alias
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
 from wattlease.ledger.speeds import ThrottleSpeed
-from wattlease.model.api import EventRequest, GetOffer
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
 from wattlease.model.site import Site
+from wattlease.model.tree import Placed, Where
 
 
 class Inventory:
@@ -135,11 +135,8 @@ class Inventory:
         values = np.array([getattr(kind, name) for kind in self.site.server_types], np.float32)
         return values[self.type]
 
-    def scope(self, hall: str | None) -> int:
-        return self.scopes.named(hall)
-
-    def scope_of(self, request: EventRequest | GetOffer) -> int:
-        return self.scopes.named(request.hall, request.rack or None)
+    def scope_of(self, request: Placed) -> int:
+        return self.scopes.named(*Where.of(request))
 
     def within(self, scope: int) -> Mask:
         return self.scopes.within(scope)
@@ -147,10 +144,6 @@ class Inventory:
     def total(self, values: Floats | Mask, scope: int) -> float:
         return self.scopes.total(values, scope)
 
-    def by_hall(self, values: Floats | Mask) -> Floats:
-        return self.scopes.by_hall(values)
-
     def by_scope(self, values: Floats | Mask) -> Floats:
-        """By hall, and then for the site."""
-        by_hall = self.by_hall(values)
-        return np.append(by_hall, by_hall.sum())
+        """For each hall, each feed, and then the site."""
+        return self.scopes.by_scope(values)

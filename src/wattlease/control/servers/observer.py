@@ -36,7 +36,7 @@ class Observer:
         since = server_table.since
         self._known = Knowledge.none(allocations, since, clock.seconds(since))
         self._scheduler = SchedulerReport.of(allocations.inventory)
-        self._overcount_j: Floats = np.zeros(allocations.inventory.halls)
+        self._overcount_j: Floats = np.zeros(allocations.inventory.scopes.sections)
         self.latest: SiteSnapshot | None = None
         """What `observe` last gave."""
         self._inputs: tuple[Knowledge, Sightings] | None = None
@@ -96,7 +96,7 @@ class Observer:
         return LastLook(self.latest, self._known, self._inputs[1], self._estimator_type, live)
 
     def take_overcount_j(self) -> Floats:
-        """By hall: energy in earlier views that later news shows was not drawn."""
+        """By section: energy in earlier views that later news shows was not drawn."""
         overcount_j, self._overcount_j = self._overcount_j, np.zeros_like(self._overcount_j)
         return overcount_j
 

@@ -82,7 +82,7 @@ class SiteSnapshot:
     unlent_until: LeaseTime
     """While its adapter is silent: the last of the other scheduler's time limits."""
     overcount_j: Floats
-    """By hall: energy in earlier views that this one shows was not drawn."""
+    """By section: energy in earlier views that this one shows was not drawn."""
 
     @property
     def ratings(self) -> Ratings:

@@ -52,7 +52,7 @@ class ServerViews:
 
     def racks(self, hall: str | None) -> list[views.RackView]:
         inventory = self._inventory
-        inventory.scope(hall)
+        inventory.scopes.named(hall)
         counts = self.counts(inventory.scopes.rack, len(inventory.scopes.racks))
         power_w: Floats = np.bincount(inventory.scopes.rack, self.snapshot.estimate_w).astype(float)
         return [

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from wattlease.config.contract_file import Contract
 from wattlease.model.chronicle import AskedPart, StatedTerms
 from wattlease.model.names import composed
+from wattlease.model.tree import ScopeDrop, drops_added_up
 
 
 class Obligation(NamedTuple):
@@ -90,7 +91,7 @@ def _our_share(in_force: Sequence[Obligation], baseline_mw: float) -> float:
 def _drop_mw(in_force: Sequence[Obligation], baseline_mw: float) -> float:
     """The least fall that meets them all. Programmes, halls and firings add up."""
     fired_mw = limited_mw = 0.0
-    programmes = defaultdict[str | None, dict[str | None, float]](dict)
+    programmes = defaultdict[str | None, list[ScopeDrop]](list)
     for each in in_force:
         event, drop_mw = each.event, each.part.drop_mw or 0.0
         if each.part.limit_mw is not None:
@@ -98,10 +99,6 @@ def _drop_mw(in_force: Sequence[Obligation], baseline_mw: float) -> float:
         elif event.reserve:
             fired_mw += drop_mw
         else:
-            deepest_mw = programmes[event.programme]
-            deepest_mw[event.hall] = max(deepest_mw.get(event.hall, 0.0), drop_mw)
-    dropped_mw = sum(
-        max(by_hall.get(None, 0.0), sum(mw for hall, mw in by_hall.items() if hall))
-        for by_hall in programmes.values()
-    )
+            programmes[event.programme].append((event.scope or event.hall, event.within, drop_mw))
+    dropped_mw = sum(map(drops_added_up, programmes.values()))
     return max(limited_mw, dropped_mw) + fired_mw

@@ -10,6 +10,7 @@ from wattlease.model import api
 from wattlease.model.api import Problem
 from wattlease.model.schedule_views import IntervalAnswer, ScheduleView
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
+from wattlease.model.tree import Where
 from wattlease.model.views import EventView, Offer
 from wattlease_lab.backends.simulated.clients import ApiClients, view_of
 from wattlease_lab.backends.simulated.plan import Contracts, SaleTerms, ScheduleTerms
@@ -84,14 +85,16 @@ class ContractBuyers:
         return "pending" in verdicts
 
     async def _sell(self, name: str, terms: SaleTerms) -> None:
-        call, (hall, rack) = self._clients.call, terms.rack or (self._hall, None)
+        call, (hall, rack, scope) = self._clients.call, terms.where or Where(self._hall)
         await self.time.until(terms.at_s - 0.5)
-        offer = view_of(await call(api.GetOffer(hall, indicative=True, rack=rack)), Offer)
+        offer = view_of(await call(api.GetOffer(hall, True, rack=rack, scope=scope)), Offer)
         firm_mw = next(firm.firm_mw for firm in offer.firm if firm.deadline_s == PAUSING_S)
         await self.time.until(terms.at_s)
         window = terms.deadline_s, terms.hold_s, terms.drop_mw, terms.limit_mw
         request = api.EventRequest(name, *window, self.time.calendar(terms.at_s), hall, rack=rack)
-        request = replace(request, programme=terms.programme, mandatory=terms.mandatory)
+        request = replace(
+            request, scope=scope, programme=terms.programme, mandatory=terms.mandatory
+        )
         if isinstance(outcome := await call(api.SubmitEvent(request)), Problem):
             self.errors.append(f"{name} got an error: {outcome.message}")
             return

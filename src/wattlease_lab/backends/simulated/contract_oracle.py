@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from wattlease.model.rollout import Rack
 from wattlease.model.schedule_views import BookedInterval
+from wattlease.model.tree import Where
 from wattlease.model.views import Verdict
 from wattlease_lab.backends.simulated.contract_buyers import (
     PAUSING_S,
@@ -19,7 +19,7 @@ from wattlease_lab.backends.simulated.contract_buyers import (
     ScheduleExchange,
 )
 from wattlease_lab.backends.simulated.footprint_oracle import AskedHold
-from wattlease_lab.backends.simulated.rack_meter import RackMeter
+from wattlease_lab.backends.simulated.scope_meter import ScopeMeter
 from wattlease_lab.backends.simulated.sold_drops import OwedDrop
 from wattlease_lab.backends.simulated.windows import VISIBLE_S, longest_s
 from wattlease_lab.checks import reads
@@ -53,7 +53,7 @@ class _Promise(NamedTuple):
     baseline_mw: float = 0.0
     drop_mw: float | None = None
     programme: str | None = None
-    rack: Rack | None = None
+    where: Where | None = None
     asked_s: float = 0.0
 
 
@@ -77,9 +77,9 @@ class ContractOracle:
         buyers: ContractBuyers,
         meter: MeterTrace,
         meter_error: float,
-        racks: RackMeter | None = None,
+        scopes: ScopeMeter | None = None,
     ) -> None:
-        self._racks = racks
+        self._scopes = scopes
         self._buyers, self._meter, self._error = buyers, meter, meter_error
         self._time_of = buyers.time.time_of
 
@@ -89,7 +89,7 @@ class ContractOracle:
             if sale.answer.result == "accepted":
                 promises.append(_promise_of(sale))
                 yield from self._check_sale(sale, promises[-1], claims)
-                yield from self._check_rack_baseline(sale, claims)
+                yield from self._check_own_baseline(sale, claims)
             elif sale.terms.mandatory:
                 yield Finding("refusal", f"{sale.answer.id}: a mandatory order was refused")
         for schedule in buyers.schedules:
@@ -142,24 +142,24 @@ class ContractOracle:
         if answer.ordered_mw is not None and not held_back:
             from_s, level_mw = sale.due_s + PAUSING_S, max(asked.level_mw, sale.floor_mw)
             all_given = _Promise(f"{answer.id}, beyond its firm part", from_s, sale.end_s, level_mw)
-            yield from self._check_power(all_given._replace(rack=terms.rack, asked_s=terms.at_s))
+            yield from self._check_power(all_given._replace(where=terms.where, asked_s=terms.at_s))
         if view := sale.last_view:
             judged = asked if view.verdict == "kept" else promise
             yield from self._check_verdict(
                 judged._replace(to_s=self._time_of(view.end)), view.verdict
             )
 
-    def _check_rack_baseline(self, sale: Sale, claims: list[AskedHold]) -> Iterator[Finding]:
-        """It is of when the rack was last free, which is no earlier than the first shedding."""
-        answer, rack, at_s = sale.answer, sale.terms.rack, sale.terms.at_s
-        if not (rack and self._racks):
+    def _check_own_baseline(self, sale: Sale, claims: list[AskedHold]) -> Iterator[Finding]:
+        """It is of when its scope was last free, which is no earlier than the first shedding."""
+        answer, where, at_s = sale.answer, sale.terms.where, sale.terms.at_s
+        if not (where and self._scopes):
             return
         free_s = min(at_s, *(max(x.asked_s, x.due_s - LEAD_S) for x in claims))
-        t_s, true_w = self._racks.between(rack, free_s - BASELINE_S, sale.answered_s)
+        t_s, true_w = self._scopes.between(where, free_s - BASELINE_S, sale.answered_s)
         least_mw, most_mw = true_w[t_s > at_s - BASELINE_S].min() / 1e6, true_w.max() / 1e6
         if free_s < at_s:
             span_s = free_s - BASELINE_S, sale.answered_s
-            most_mw = self._racks.most_with_new_jobs_w(rack, *span_s) / 1e6
+            most_mw = self._scopes.most_with_new_jobs_w(where, *span_s) / 1e6
         low_mw, high_mw = answer.baseline_range_mw or (answer.baseline_mw,) * 2
         if low_mw > most_mw * (1 + RACK_ERROR) or high_mw < least_mw * (1 - RACK_ERROR):
             truth = f"it drew from {least_mw:.4g} to {most_mw:.4g} MW"
@@ -228,8 +228,8 @@ class ContractOracle:
 
     def _shares(self, promise: _Promise) -> tuple[Floats, Floats]:
         """The times of its samples, and the true power as a share of its level."""
-        if promise.rack and self._racks:
-            t_s, power_w = self._racks.between(promise.rack, promise.from_s, promise.to_s)
+        if promise.where and self._scopes:
+            t_s, power_w = self._scopes.between(promise.where, promise.from_s, promise.to_s)
             return t_s, power_w / (promise.level_mw * 1e6)
         window = self._meter.between(promise.from_s, promise.to_s)
         return window.t_s, window.power_w(self._buyers.contracts.hall) / (promise.level_mw * 1e6)
@@ -265,9 +265,9 @@ class ContractOracle:
 def _promise_of(sale: Sale) -> _Promise:
     answer, terms = sale.answer, sale.terms
     level_mw = (answer.target_mw or 0.0) - answer.fallen_mw
-    if terms.rack:
+    if terms.where:
         return _Promise(
-            answer.id, sale.due_s, sale.end_s, level_mw, rack=terms.rack, asked_s=terms.at_s
+            answer.id, sale.due_s, sale.end_s, level_mw, where=terms.where, asked_s=terms.at_s
         )
     sold_mw = terms.drop_mw if answer.ordered_mw is None else None
     return _Promise(

@@ -187,10 +187,9 @@ class EnvelopeOracle:
         self._hold("a scope's high", totals_w, np.maximum(ordered_w, after.totals_w))
 
     def _members_of(self, scopes: Scopes) -> Floats:
-        """A row for each server, and a column for each hall and then the site: 1 if it is in it."""
+        """A row for each server, and a column for each recorded scope: 1 if it is in it."""
         if self._members[0] is not scopes:
-            every = *range(scopes.halls), WHOLE_SITE
-            self._members = scopes, np.array([scopes.within(x) for x in every], float).T
+            self._members = scopes, np.array([*map(scopes.within, scopes.recorded)], float).T
         return self._members[1]
 
     def _seen(self, snapshot: SiteSnapshot, unknown_w: Floats) -> tuple[_Interval, _Interval]:
@@ -205,7 +204,7 @@ class EnvelopeOracle:
         high_w = high_w + noise_w + unknown_w
         high_w += (draws.high_w - draws.low_w) / 2
         high_w += sum(x.extra_w * failed for x, failed in self._risked(risks))
-        totals = witnessed(snapshot, [*range(snapshot.inventory.halls), WHOLE_SITE])
+        totals = witnessed(snapshot, snapshot.inventory.scopes.recorded)
         sum_w = np.sqrt(by_scope(noise_w**2)) + self._bias * totals.high_w
         worse_w = self._shortfalls.excused_w(snapshot)
         return (
@@ -234,7 +233,8 @@ class EnvelopeOracle:
         if lesser_w[at] > greater_w[at] and kind not in self._kinds:
             self._kinds.add(kind)
             site = self._snapshot.inventory.site
-            names = [*site.halls, "the site"] if "scope" in kind else self._snapshot.inventory.names
+            names = [*site.halls, *site.tree.feeds, "the site"]
+            names = names if "scope" in kind else self._snapshot.inventory.names
             powers = f"{lesser_w[at]:.0f} W is over {greater_w[at]:.0f} W"
             message = f"{kind} was wrong for {names[at]} at {self._t_s:.2f} s: {powers}"
             self.findings.append(Finding("envelope", message))

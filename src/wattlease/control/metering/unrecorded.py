@@ -1,7 +1,7 @@
-"""Metering a rack, for an event that is tried on it.
+"""Metering a row or a rack.
 
-A site has thousands of racks, so none has a record of its power until it has an event. Its baseline
-therefore comes from the table of loads, which has every server's recent mean.
+A site has thousands, so none has a record of its power until something is promised there. Its
+baseline therefore comes from the table of loads, which has every server's recent mean.
 """
 
 from datetime import timedelta
@@ -18,7 +18,9 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 
-def rack_baseline_w(snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask) -> float:
+def unrecorded_baseline_w(
+    snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask
+) -> float:
     """Only an event's holding down is thought away, and not a lapsed lease's, for example."""
     inventory = snapshot.inventory
     free = snapshot.run & (snapshot.cap_w + 1 > snapshot.free_high_w)
@@ -29,19 +31,19 @@ def rack_baseline_w(snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held:
     return inventory.total(each_w, scope)
 
 
-def rack_seconds(snapshot: SiteSnapshot, commitments: Commitments) -> dict[str, ScopeSecond]:
-    """By id: a sample for each event on a rack whose trace may have begun."""
-    if not (events := commitments.on_racks()):
-        return {}
+def unrecorded_seconds(snapshot: SiteSnapshot, commitments: Commitments) -> dict[str, ScopeSecond]:
+    """By title: a sample for each promise in a row or a rack whose trace may have begun."""
     ahead = timedelta(seconds=commitments.lead_s + 2 * BASELINE_S)
-    near = (x.request for x in events if x.start < commitments.clock.calendar(snapshot.now) + ahead)
-    if not (scope_of := {x.id: snapshot.inventory.scope_of(x) for x in near}):
+    until = commitments.clock.calendar(snapshot.now) + ahead
+    scope_of = {
+        x: scope for x, (scope, start) in commitments.in_unrecorded().items() if start < until
+    }
+    if not (scopes := sorted(set(scope_of.values()))):
         return {}
-    scopes = sorted(set(scope_of.values()))
     bounds_w = np.transpose(witnessed(snapshot, scopes, scopes)).tolist()
     estimated_w, samples = snapshot.estimate_w * ~snapshot.envelope.metered, {}
     for scope, (low_w, power_w, high_w) in zip(scopes, bounds_w, strict=True):
         high_w = high_w if is_measured(snapshot, scope) else NEVER
         unread_w = snapshot.inventory.total(estimated_w, scope)
         samples[scope] = ScopeSecond(power_w, unread_w, low_w, high_w)
-    return {name: samples[scope] for name, scope in scope_of.items()}
+    return {title: samples[scope] for title, scope in scope_of.items()}
