@@ -109,3 +109,14 @@ def test_check_shows_what_is_on_each_feed(tmp_path, site):
     printed = CliRunner().invoke(app, ["check", str(tmp_path / "site.toml")]).stdout
     [line] = [x for x in printed.splitlines() if "feed 'south'" in x]
     assert f"{20 * site.type_named[site.servers[0].type].peak_w / 1e3:,.1f} kW" in line
+
+
+def test_check_shows_that_the_safe_caps_fit_under_a_rating_or_refuses_it(tmp_path, site):
+    safe_w = 10 * site.type_named[site.servers[0].type].leaseless_cap_w
+    table = f'{dumps(site)}[[scopes]]\nname = "r[0-4]"\nkind = "rack"\nhall = 2\nrating_w = '
+    with pytest.raises(SiteFileError, match="safe caps in rack 'r0' of hall '2' come to"):
+        read(tmp_path, f"{table}{safe_w - 1}")
+    read(tmp_path, f'{table}"{safe_w / 1e3 + 1} kW"')
+    printed = CliRunner().invoke(app, ["check", str(tmp_path / "site.toml")]).stdout
+    [line] = [x for x in printed.splitlines() if "rack 'r4'" in x]
+    assert f"{safe_w / 1e3:,.1f} kW" in line and f"{safe_w / 1e3 + 1:,.1f} kW" in line

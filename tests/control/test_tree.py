@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.live import DAY_S, LiveSite
-from wattlease.control.power.commitments import SERVERS_A_SCOPE, UNRECORDED_PASSES
+from wattlease.control.limits import most_unrecorded
 from wattlease.model import api
 from wattlease.model.schedules import ScheduleInterval, ScheduleRequest
 from wattlease.model.standing import StandingLimitRequest
@@ -170,7 +170,7 @@ def test_a_promised_feed_keeps_its_servers_and_its_event_while_the_tree_changes(
 
 @pytest.mark.slow
 def test_promises_are_limited_by_their_rows_and_racks_and_not_by_their_number():
-    most = UNRECORDED_PASSES // (100 + SERVERS_A_SCOPE)
+    most = most_unrecorded(100)
     live = LiveSite(100, layout={"rack_size": 1})
 
     def book(name, rack):

@@ -11,6 +11,8 @@ EARLY_S = 0.06
 """A meter that samples 20 times a second must see the target met by the deadline."""
 LINGER_S = 0.25
 """A limit is kept this long past its window, for the difference between calendars."""
+REACHED = 0.95
+"""At this share of a lasting limit, power has come as far back from an event as it can."""
 LimitId = tuple[str, int, int]
 
 
@@ -27,6 +29,14 @@ def quick_s(timing: Timing, ratings: Ratings) -> float:
 def reread_s(timing: Timing, ratings: Ratings) -> float:
     """How long a leader may wait for a reading that shows a job to have left its server."""
     return timing.renew_s + ratings.meter_lag_s + timing.failover_s
+
+
+def most_unrecorded(servers: int) -> int:
+    """In how many rows and racks a round can afford promises, and for how many their ratings.
+
+    Each costs passes over all the servers. journal/electrical-tree.md has the figures.
+    """
+    return max(600_000 // (servers + 10_000), 10)
 
 
 def title_of(kind: PromiseKind, name: str) -> str:
@@ -77,6 +87,8 @@ class Limit:
     """It is a drop and no limit, so a reserve's firing comes on top of it."""
     firm: bool = True
     """False for a mandatory order with nothing promised, whose target is only its scope's peak."""
+    rating: bool = False
+    """It is of its scope's rating, and so was promised to nobody and never ends."""
 
     @property
     def kind(self) -> PromiseKind:
@@ -99,6 +111,11 @@ class Limit:
     @property
     def title(self) -> str:
         return title_of(self.kind, self.id)
+
+    @property
+    def label(self) -> str:
+        """For a job that it holds back."""
+        return f"the {self.id}" if self.rating else f"{self.kind} {self.id}"
 
     @property
     def key(self) -> tuple[str, float]:

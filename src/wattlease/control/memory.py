@@ -10,6 +10,7 @@ Logged, and so read from the ledger:
   `Arrivals`, `StartClaims`   the starts that another scheduler was granted
   `Quotes`                 the load from which each offer that still stands has counted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
+  `Scopes`, `RatedScopes`   its electrical tree, and the ratings in that
   `MovingLimits`, `StandingLimits`, `LimitDesk`, `LimitRecorder`   standing limits, the limits
                            that they have taken, and their verdicts
   `Returns`                the events that are over, and whose power is not yet back
@@ -51,6 +52,7 @@ At its worst:
   `SleepManager`           a server that is waking may still get an order to shut down
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
+  `RatingKeeper`           which ratings could bind. The first plan of a term has them
   `Governor`               prices, and the credit of a window's mean. A debt is rebuilt
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.

@@ -191,9 +191,9 @@ class Scopes:
         sections, _, racks = self._extent(outer)
         if not (has_sections := self.sections_of(inner) <= sections) or racks is None:
             return has_sections
-        return inner != WHOLE_SITE and self._racks_of(inner) <= racks
+        return inner != WHOLE_SITE and self.racks_of(inner) <= racks
 
-    def _racks_of(self, scope: int) -> frozenset[int]:
+    def racks_of(self, scope: int) -> frozenset[int]:
         if scope >= len(self._names):
             return frozenset([scope - len(self._names)])
         return frozenset(self._site.tree.racks_in[self._names[scope]])
@@ -202,7 +202,7 @@ class Scopes:
         if scope not in self._extents:
             racks, sections = None, list(range(self.sections))
             if not self.is_recorded(scope):
-                racks, tree = self._racks_of(scope), self._site.tree
+                racks, tree = self.racks_of(scope), self._site.tree
                 sections = [tree.section_of[tree.racks[rack]] for rack in racks]
             elif scope != WHOLE_SITE:
                 sections = self._pairs[1, self._pairs[0] == scope].tolist()

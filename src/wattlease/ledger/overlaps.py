@@ -45,6 +45,7 @@ class Claimant(NamedTuple):
     drop: Floats
     owed_drop: Floats
     """NaN outside its window."""
+    within: tuple[str, ...] = ()
 
 
 def shared(claimants: list[Claimant]) -> list[Floats]:
@@ -52,7 +53,7 @@ def shared(claimants: list[Claimant]) -> list[Floats]:
     shares = [np.zeros(len(each.drop)) for each in claimants]
     for moment in range(len(claimants[0].drop) if claimants else 0):
         present = {
-            n: DropClaim(each.scope, each.drop[moment], each.owed_drop[moment])
+            n: DropClaim(each.scope, each.drop[moment], each.owed_drop[moment], within=each.within)
             for n, each in enumerate(claimants)
             if np.isfinite(each.owed_drop[moment])
         }

@@ -16,6 +16,8 @@ from msgspec.structs import force_setattr
 from wattlease.model.rollout import Rack
 
 ScopeKind = Literal["feed", "hall", "row", "rack"]
+RATING_OF = "rating of "
+"""With a scope's name, this is the id under which its rating is listed among the risks."""
 Key = TypeVar("Key", bound=Hashable)
 ScopeDrop = tuple[str | None, tuple[str, ...], float]
 """A scope's name, the `Position.within` that it has, and a drop there."""

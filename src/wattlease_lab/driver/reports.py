@@ -17,7 +17,7 @@ from wattlease.security.profile import Profile
 from wattlease_lab.checks import targets
 from wattlease_lab.checks.baseline import BASELINE_S
 from wattlease_lab.checks.windows import Exchange, exchanges
-from wattlease_lab.record import DrillRecord, Floats, MeterTrace
+from wattlease_lab.record import DrillRecord, Feed, Floats, MeterTrace
 
 FOLDER = "reports"
 OWN_FOLDER = "cluster"
@@ -63,11 +63,13 @@ def _shared_mw(meter: MeterTrace, events: list[Exchange]) -> dict[str, Floats]:
     """By event, at each of the meter's samples: the part of its drop that others claim."""
     claimants = []
     for event in events:
-        hall, from_mw = event.sent.hall, event.answer.baseline_mw - event.answer.fallen_mw
+        scope, from_mw = event.sent.scope, event.answer.baseline_mw - event.answer.fallen_mw
         inside = (event.due_s <= meter.t_s) & (meter.t_s <= event.end_s)
-        drop_mw = from_mw - meter.power_w(hall) / 1e6
+        drop_mw = from_mw - meter.power_w(scope) / 1e6
         owed_drop_mw = np.where(inside, from_mw - event.owed_mw, np.nan)
-        claimants.append(Claimant(None if hall is None else str(hall), drop_mw, owed_drop_mw))
+        feeds = (x.sent.scope for x in events if scope in x.feed_halls)
+        name = None if scope is None else str(scope)
+        claimants.append(Claimant(name, drop_mw, owed_drop_mw, tuple({*map(str, feeds)})))
     return {event.sent.id: mw for event, mw in zip(events, shared(claimants), strict=True)}
 
 
@@ -78,7 +80,7 @@ def _samples(
     back_s = meter.recovery_s(end_s)
     until_s = float("inf") if back_s is None else end_s + back_s + BASELINE_S
     span = meter.between(event.sent.t_s - BASELINE_S, until_s)
-    columns = span.t_s.tolist(), span.power_w(event.sent.hall).tolist(), span.work_share.tolist()
+    columns = span.t_s.tolist(), span.power_w(event.sent.scope).tolist(), span.work_share.tolist()
     claimed_mw = 0 * span.t_s if shared_mw is None else np.interp(span.t_s, meter.t_s, shared_mw)
     return [
         Sample(zero + timedelta(seconds=t_s), power_w / 1e6, 0.0, share, claimed)
@@ -89,6 +91,7 @@ def _samples(
 def _view(meter: MeterTrace, event: Exchange, zero: datetime) -> EventView:
     sent, answer = event.sent, event.answer
     hall = None if sent.hall is None else str(sent.hall)
+    feed = None if sent.feed is None else Feed(sent.feed).name
     start, due, end = (
         zero + timedelta(seconds=t_s) for t_s in (sent.start_s, event.due_s, event.end_s)
     )
@@ -96,7 +99,14 @@ def _view(meter: MeterTrace, event: Exchange, zero: datetime) -> EventView:
     return EventView(
         id=sent.id,
         request=EventRequest(
-            sent.id, sent.deadline_s, sent.hold_s, sent.drop_mw, sent.limit_mw, start, hall
+            sent.id,
+            sent.deadline_s,
+            sent.hold_s,
+            sent.drop_mw,
+            sent.limit_mw,
+            start,
+            hall,
+            scope=feed,
         ),
         result=answer.result,
         state=state,

@@ -9,8 +9,9 @@ def require_supported(scenario: Scenario | FleetScenario) -> None:
     """Raises `ScenarioError`, since a run without them would be a run of another scenario."""
     for each in scenario.each_site() if isinstance(scenario, FleetScenario) else [scenario]:
         used = {
-            "feeds": each.feeds,
             "batteries": each.batteries,
+            "other_loads": each.other_loads,
+            "physics.cooling_share": each.physics.cooling_share,
             "site.ride_through_s": each.site.ride_through_s,
             "site.cell_size": (each.site.cell_size or each.servers) < each.servers,
         }

@@ -11,7 +11,8 @@ from wattlease_lab.cli.drill import read_scenario
 @pytest.mark.parametrize(
     ("text", "key"),
     [
-        (FEED, "feeds"),
+        (FEED + "[[other_loads]]\nfeed = 0\nat_s = 1\nmw = 1", "other_loads"),
+        (FEED + "[physics]\ncooling_share = 0.1", "cooling_share"),
         (FEED + BATTERY, "batteries"),
         ("[site]\nride_through_s = 5", "ride_through_s"),
         ("[site]\ncell_size = 15", "cell_size"),

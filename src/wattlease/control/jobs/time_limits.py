@@ -90,6 +90,8 @@ class TimeKeeper:
             pace[only_smoothed] = _least_smoothed_speed(snapshot)[rows[only_smoothed]]
         else:
             self._slowed_at[heads] = self._held_at[heads]
+        if snapshot.inventory.rated:  # So may a rating's hold.
+            pace = np.maximum(pace, _least_rated_speed(snapshot, holding)[rows])
         # After a longer gap, a lease may have lapsed and been renewed unseen.
         if now - since <= site.timing.silent_s:
             self._counted_s += now - since
@@ -186,6 +188,17 @@ def _least_smoothed_speed(snapshot: SiteSnapshot) -> Floats:
     at = snapshot.smoothed.servers[snapshot.has_job[snapshot.smoothed.servers]]
     np.minimum.at(least, units.row[at], share[at].clip(0))
     return least**STEEPEST_SLOWDOWN
+
+
+def _least_rated_speed(snapshot: SiteSnapshot, holding: Mask) -> Floats:
+    """The same under its orders, for a job that a rating may hold back. 0 for any other."""
+    inventory, units = snapshot.inventory, snapshot.units
+    cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
+    share = (cap_w - inventory.idle_w) / (inventory.peak_w - inventory.idle_w)
+    least, at = np.ones(units.count), np.flatnonzero(units.row < units.count)
+    np.minimum.at(least, units.row[at], share[at].clip(0))
+    counts = (units.tally(inventory.rated.servers) > 0) & ~_held(snapshot, holding, cap_w)
+    return least**STEEPEST_SLOWDOWN * counts
 
 
 def _held(snapshot: SiteSnapshot, holding: Mask, most_w: Floats) -> Mask:

@@ -40,7 +40,9 @@ class Baselines:
         With no free second on record, its load or its power stands in, and all of it is in doubt.
         """
         if not snapshot.inventory.scopes.is_recorded(scope):
-            return unrecorded_baseline_w(snapshot, scope, self.loads, self.history.held)
+            return unrecorded_baseline_w(
+                snapshot, scope, self.loads, self.history.held, self.commitments.ratings
+            )
         if mean := self.history.free[scope].mean(before_s):
             return mean.power_w
         beyond_w = snapshot.overhead_w * (scope == WHOLE_SITE)

@@ -8,7 +8,7 @@ state. A drop then counts from power that the grid's own meter has shown.
 import numpy as np
 
 from wattlease.control.arrays import Mask
-from wattlease.control.limits import Limit
+from wattlease.control.limits import REACHED, Limit
 from wattlease.control.metering.history import History
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.scopes import WHOLE_SITE, Scopes
@@ -19,8 +19,6 @@ STALE_S = 1800.0
 """The oldest that a standing limit by itself can make a baseline."""
 RELEASED_S = 60.0
 """Once the limit has taken nothing for this long, its next spell holds the hall again."""
-REACHED = 0.95
-"""At this share of a standing limit, power has come as far back from an event as it can."""
 
 
 class OrdinaryHalls:

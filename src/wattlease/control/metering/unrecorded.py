@@ -14,17 +14,20 @@ from wattlease.control.limits import BASELINE_S
 from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.history import ScopeSecond
 from wattlease.control.power.commitments import Commitments
+from wattlease.control.power.ratings import RatingKeeper
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
 
 def unrecorded_baseline_w(
-    snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask
+    snapshot: SiteSnapshot, scope: int, loads: LoadKeeper, held: Mask, ratings: RatingKeeper
 ) -> float:
-    """Only an event's holding down is thought away, and not a lapsed lease's, for example."""
+    """Only an event's holding down is thought away, and not a lapsed lease's or a rating's."""
     inventory = snapshot.inventory
     free = snapshot.run & (snapshot.cap_w + 1 > snapshot.free_high_w)
     counted = snapshot.controlled & snapshot.staying & (free | held[inventory.hall])
+    if inventory.rated:
+        counted &= free | ~ratings.may_slow(snapshot)
     # A job that waits for its launch may have a figure in the table, but has drawn nothing here.
     counted &= (snapshot.phase >= Phase.RUNNING.value) | snapshot.allocations.unregistered
     each_w = np.where(counted, loads.as_read_w(snapshot, held), snapshot.estimate_w)

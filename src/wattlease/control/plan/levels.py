@@ -79,6 +79,8 @@ def levels(
     # more shedding to cover them would be a fall beyond the drop, and slow to give back.
     proving = not limit.moving and snapshot.now < limit.due + 2 * snapshot.ratings.cap_check_s
     alone = proving and ramp_limit.has_minute_limit(snapshot.inventory.site)
+    # In a rack, each new cap needs so much cover that to shed for it would never let a job start.
+    alone |= limit.rating
     if cover_w := launch_cover_w(snapshot, limit, at, alone):
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
     to_come_w = snapshot.overhead_to_come_w(scope, aim_w)

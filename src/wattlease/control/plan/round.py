@@ -78,6 +78,8 @@ class PlanInput:
     carried: Carried
     load_is_sold: bool = False
     """A reserve may fire soon, and is short of whatever a limit takes beyond its need."""
+    rated_cap_w: Floats | None = None
+    """By server: the highest cap that keeps the ratings which are not among the limits."""
 
 
 @dataclass(frozen=True)
@@ -116,7 +118,7 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
     spared = parking.spared | launching | view.turns.running
-    course = _course(given, spared)
+    course = _within_ratings(given, _course(given, spared), shed)
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
@@ -172,6 +174,15 @@ def _course(given: PlanInput, spared: Mask) -> _Course:
         chosen = choose(view, planner(), aimed, spared)
     wanted = chosen.levels(view, present)
     return _Course(chosen.plan, wanted, planner, carried._replace(chosen=chosen))
+
+
+def _within_ratings(given: PlanInput, course: _Course, shed: Shed) -> _Course:
+    """A cap that takes power goes out at once. Any other is left to the backstops."""
+    if (most_w := given.rated_cap_w) is None:
+        return course
+    np.minimum(shed.cap_w, most_w, out=shed.cap_w, where=most_w < given.view.draws.high_w)
+    cap_w = np.minimum(course.plan.cap_w, most_w)
+    return course._replace(plan=replace(course.plan, cap_w=cap_w))
 
 
 def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:

@@ -275,8 +275,9 @@ class Agenda:
         return None
 
     def last_ends(self) -> Iterator[tuple[Limit, LeaseTime]]:
-        """Each `last_end` for a job of any size, which smoothing may hold back for ever."""
-        return ((x, self.now if self._site.smooth else self.last_end(x)) for x in self.limits)
+        """Each `last_end` for a job of any size, which smoothing or a rating may hold back."""
+        lasts = self._site.smooth or self.floor_cache.snapshot.inventory.rated
+        return ((x, self.now if lasts else self.last_end(x)) for x in self.limits)
 
     def last_end(self, limit: Limit) -> LeaseTime:
         """The time limit that still ends a job before shedding must begin for this commitment.

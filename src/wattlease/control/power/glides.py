@@ -79,6 +79,7 @@ class Glides:
     def with_promises(self, now: LeaseTime) -> list[Limit]:
         """All that the governor works to, the first due first."""
         governed, stand_ins = self._commitments.governed(now), self._catch_ups.stand_ins
+        governed = [*self._commitments.ratings.limits, *governed]
         if not (self.limits or stand_ins):
             return governed
         limits = [*({each.identity: each for each in governed} | stand_ins).values()]

@@ -17,10 +17,13 @@ from wattlease.control.smoothing.allowance import least_allowed_w
 
 
 def with_no_smoothed_job_ending(load: Load, inventory: Inventory) -> Load:
-    """A time limit stands still under any cap."""
-    if not inventory.site.smooth:
+    """A time limit stands still under any cap. A rating may cap a job for ever too."""
+    if not (inventory.site.smooth or inventory.rated):
         return load
-    stays = _is_large_enough(load.units, inventory) & ~load.full_speed
+    stays = load.units.servers(load.units.tally(inventory.rated.servers) > 0)
+    if inventory.site.smooth:
+        stays |= _is_large_enough(load.units, inventory)
+    stays &= ~load.full_speed
     return replace(load, ends_at=np.where(stays, NEVER, load.ends_at))
 
 

@@ -9,6 +9,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.frozen import alias
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
+from wattlease.control.servers.rated import RatedScopes
 from wattlease.ledger.speeds import ThrottleSpeed
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
@@ -30,6 +31,7 @@ class Inventory:
         self.timed_share = np.full(len(site.server_types), np.nan)
         """By type: the share of `ratings`' time that its caps take, if they were timed alike."""
         self.scopes = Scopes(site)
+        self.rated = RatedScopes(site, self.scopes)
         self.hall_index, self.hall = self.scopes.hall_index, self.scopes.hall
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}
         self.workload_index = {each.name: index for index, each in enumerate(site.workloads)}

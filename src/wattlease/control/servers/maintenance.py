@@ -43,10 +43,16 @@ def _held_back(snapshot: SiteSnapshot, allocations: Allocations, later: Mask) ->
     cap_w = np.minimum(snapshot.cap_w, snapshot.envelope.standing.cap_w)
     held = (cap_w < snapshot.most_cap_w - 1) | ~(snapshot.run & snapshot.running)
     held = (held | (snapshot.phase < Phase.RUNNING)) & snapshot.responsive & snapshot.has_job
+    held &= ~_under_a_rating(snapshot)
     at_work = (snapshot.measured | ~later) & (snapshot.phase == Phase.RUNNING)
     starting = np.flatnonzero(held & ~at_work & (snapshot.phase <= Phase.RUNNING)).tolist()
     restored = sum(bool(job and job.checkpoint) for job in map(allocations.job_on, starting))
     return int((held & at_work).sum()) + restored + allocations.parked_servers()
+
+
+def _under_a_rating(snapshot: SiteSnapshot) -> Mask:
+    """Its job may never run freely, and keeps its orders through the maintenance."""
+    return snapshot.units.servers(snapshot.units.tally(snapshot.inventory.rated.servers) > 0)
 
 
 @dataclass(eq=False)

@@ -22,6 +22,7 @@ from wattlease_lab.record import (
     FaultLine,
     LimitSent,
     MeterTrace,
+    Part,
 )
 
 FEW_METERS_ERROR = 0.025
@@ -61,11 +62,11 @@ def check(
         earlier = [
             x for x in commitments if x.sent.id != sent.id and x.sent.t_s < sent.t_s + UNSEEN_S
         ]
-        problems = [_held_meanwhile(sent, spans, earlier)]
+        problems = [_held_meanwhile(plan, sent, spans, earlier)]
         if sent.t_s < _first_other_s(plan, record):
             problems.append(_stale(sent, spans, record, earlier, event))
         problems.append(_too_wide(plan, record, sent, spans, event))
-        if not (metered_wrongly and sent.hall is None):
+        if not (metered_wrongly and sent.scope is None):
             problems.append(_off(plan, record, sent, spans, event))
         yield from (Finding("target", f"{sent.id}: its baseline {x}") for x in problems if x)
 
@@ -96,9 +97,17 @@ def _spans(sent: EventSent, event: EventRecord) -> list[Span]:
     ]
 
 
-def _held_meanwhile(sent: EventSent, spans: list[Span], earlier: list[Commitment]) -> str | None:
+def _halls(plan: SimPlan, sent: EventSent) -> set[int]:
+    if sent.feed is not None:
+        return set(plan.scenario.feeds[sent.feed].halls)
+    return set(range(plan.scenario.site.halls)) if sent.hall is None else {sent.hall}
+
+
+def _held_meanwhile(
+    plan: SimPlan, sent: EventSent, spans: list[Span], earlier: list[Commitment]
+) -> str | None:
     for other in earlier:
-        if None not in (other.sent.hall, sent.hall) and other.sent.hall != sent.hall:
+        if _halls(plan, sent).isdisjoint(_halls(plan, other.sent)):
             continue
         for from_s, to_s, target_mw in other.spans():
             overlap_s = sum(max(min(to_s, b) - max(from_s, a), 0.0) for a, b in spans)
@@ -119,7 +128,7 @@ def _stale(
     If the newest seconds were not recorded, its range must hold the truth about them.
     """
     least_w, most_w = event.baseline_range_w or (inf, inf)
-    newest_w = record.meter.between(sent.t_s - BASELINE_S, sent.t_s).power_w(sent.hall)
+    newest_w = record.meter.between(sent.t_s - BASELINE_S, sent.t_s).power_w(sent.scope)
     if len(newest_w) and least_w <= newest_w.mean() <= most_w:
         return None
     first = not earlier and all(x.t_s >= sent.t_s for x in record.lines(EventSent))
@@ -148,20 +157,20 @@ def was_limited(record: DrillRecord, from_s: float, to_s: float) -> bool:
 def _off(
     plan: SimPlan, record: DrillRecord, sent: EventSent, spans: list[Span], event: EventRecord
 ) -> str | None:
-    servers = plan.scenario.servers // (1 if sent.hall is None else plan.scenario.site.halls)
+    servers = plan.scenario.servers * len(_halls(plan, sent)) // plan.scenario.site.halls
     range_w = event.baseline_range_w or (event.baseline_w, event.baseline_w)
-    return off_the_truth(record.meter, sent.hall, servers, spans, range_w)
+    return off_the_truth(record.meter, sent.scope, servers, spans, range_w)
 
 
 def off_the_truth(
     meter: MeterTrace,
-    hall: int | None,
+    part: Part,
     servers: int,
     spans: list[Span],
     range_w: tuple[float, float],
 ) -> str | None:
     inside, around = (
-        np.concatenate([meter.between(a - by_s, b).power_w(hall) for a, b in spans])
+        np.concatenate([meter.between(a - by_s, b).power_w(part) for a, b in spans])
         for by_s in (0.0, UNSEEN_S)
     )
     if not len(inside):
@@ -192,7 +201,7 @@ def _too_wide(
     unread = len({name for fault in faults for name in fault.names}) + 1
     least_w, most_w = event.baseline_range_w
     around = record.meter.between(spans[0][0] - UNSEEN_S, spans[-1][1] + UNSEEN_S)
-    moved_w = 2 * STEP_SHARE * float(np.ptp(around.power_w(sent.hall))) if len(around) else 0.0
+    moved_w = 2 * STEP_SHARE * float(np.ptp(around.power_w(sent.scope))) if len(around) else 0.0
     named = [record.meter.between(a, b + LAG_S).work_share for a, b in spans]
     slowed = (
         plan.scenario.servers

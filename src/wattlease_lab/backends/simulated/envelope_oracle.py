@@ -142,7 +142,7 @@ class EnvelopeOracle:
         high_w = terms.level_w + swing_w + excused_w + late_w
         high_w += sum(x.beyond_w.values * failed for x, failed in self._risked(terms.risks))
         totals_w = inventory.by_scope(excused_w + terms.level_w * self._bias)
-        for scope in (*range(inventory.halls), WHOLE_SITE):
+        for scope in inventory.scopes.recorded:
             totals_w[scope] += bounds[scope].high_w - envelope.overhead_w * (scope == WHOLE_SITE)
         return high_w, totals_w
 

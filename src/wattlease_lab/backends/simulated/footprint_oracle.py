@@ -39,6 +39,8 @@ class FootprintOracle:
     def __init__(self, site: Site, plant: Plant) -> None:
         self._site, self._plant = site, plant
         self._gated_at = np.full(len(site.servers), -inf)
+        rated = set[str]().union(*(site.servers_in(x.where) for x in site.scopes if x.rating_w))
+        self._rated = np.array([server.name in rated for server in site.servers])
         self._lowerings: list[tuple[float, str]] = []
 
     def gated(self, servers: Mask, now: float) -> None:
@@ -55,6 +57,9 @@ class FootprintOracle:
         draw_w, wanted_w = plant.capped_draws()[server], plant.wanted_w()[server]
         at_work = plant.physics.running[server] and draw_w > BITES * wanted_w
         bites = not self._site.smooth and cap_w < BITES * draw_w
+        if self._rated.any():  # A rating never ends, and slows a gang on all its servers.
+            jobs = plant.load().jobs
+            at_work = at_work and not self._rated[jobs == jobs[server]].any()
         if at_work and (paused or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:
             how = "paused" if paused else f"capped at {cap_w:.0f} W"
             self._lowerings.append((now, f"{self._site.servers[server].name} was {how}"))

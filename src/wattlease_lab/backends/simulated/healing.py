@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from wattlease.model.swing_views import SMOOTHED
+from wattlease.model.tree import RATING_OF
 from wattlease.model.views import JobView
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
@@ -67,7 +68,9 @@ def _job_ailments(cluster: SimCluster, jobs: list[JobView]) -> Iterator[str]:
         if ranks[each.name] is None and index not in busy
     )
     for job in jobs:
-        if job.state in ("queued", "parked"):
+        if job.state == "running" and RATING_OF in job.why:  # That may hold it back for ever.
+            ranks |= dict.fromkeys(job.servers)
+        elif job.state in ("queued", "parked"):
             kind = site.workload_named[job.spec.workload].server_type
             if max(free[kind, hall] for hall in site.halls) >= job.spec.servers:
                 yield f"{job.id} is {job.state} though it would fit: {job.why}"

@@ -15,6 +15,7 @@ from wattlease_lab.backends.simulated import (
     minute_draw,
     reserve_draw,
     standing_draw,
+    tree_draw,
 )
 from wattlease_lab.backends.simulated.plan import Order, OrderKind, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.reserve_draw import BOOKED_S
@@ -27,7 +28,9 @@ LEFT_OUT = "flood", "site_meter", "resubmission", "slow_swing"
 """A flood's check forbids the new term of a site change. The others crowd out most commitments."""
 BACK_S = 75.0
 """After this long, a small site is back from a firing and has a whole baseline again."""
-MINUTE_RAMP_SHARE = 0.3
+MINUTE_RAMP_SHARE = TREE_SHARE = 0.3
+FIRST_TREE_SEED = 2 * FIRST_FRESH_SEED
+"""Lower seeds have no feeds or rows, so that each still gives the run that tests know it by."""
 
 
 def draw_mixed(seed: int) -> SimPlan:
@@ -53,6 +56,9 @@ def draw_mixed(seed: int) -> SimPlan:
         own_rng = Random(f"{seed} mixed {name}")
         if own_rng.random() < share and not (is_tight and add in _STEEP):
             plan = replace(add(own_rng, plan, busy_s), kinds=(*plan.kinds, name))
+    tree_rng = Random(f"{seed} mixed tree")
+    if seed >= FIRST_TREE_SEED and tree_rng.random() < TREE_SHARE:
+        plan = tree_draw.with_tree(tree_rng, plan, busy_s, sells=not is_tight)
     plan = _with_faults(rng, plan, busy_s)
     if has_minute_ramp:
         least_mw = 0.0 if is_tight else 2 * busy_mw(plan.scenario)

@@ -87,7 +87,7 @@ def _lost_to_failover(
     took_over_s = max((at_s for at_s in elected_s if since_s <= at_s <= answer.t_s), default=None)
     if took_over_s is None:
         return False
-    power_w = meter.between(sent.t_s, answer.t_s).power_w(sent.hall)
+    power_w = meter.between(sent.t_s, answer.t_s).power_w(sent.scope)
     shed = len(power_w) > 0 and power_w[-1] <= (answer.baseline_mw - quote.offer_mw) * 1e6
     needed_s = site.timing.reach_s + (0.0 if shed else site.ratings.pause_settle_s)
     return sent.start_s + sent.deadline_s - took_over_s < needed_s

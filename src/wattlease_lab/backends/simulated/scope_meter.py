@@ -17,6 +17,9 @@ class ScopeMeter:
         servers = sorted(map(self._site.index_of.__getitem__, self._site.servers_in(where)))
         self._watched.setdefault(where, (servers, []))
 
+    def watches(self, where: Where) -> bool:
+        return where in self._watched
+
     def step(self, t_s: float) -> None:
         for servers, samples in self._watched.values():
             samples.append((t_s, self._plant.draws()[servers]))

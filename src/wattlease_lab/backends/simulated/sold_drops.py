@@ -37,9 +37,12 @@ class OwedDrop(NamedTuple):
 
 
 def drops_of(commitments: list[Commitment]) -> Iterator[OwedDrop]:
-    """A limit sells no drop, and one from the grid's own baseline none from the load."""
+    """A limit sells no drop, and one from the grid's own baseline none from the load.
+
+    A feed's drop may also serve its halls', so it is held only to its own target.
+    """
     for each in commitments:
-        if (sent := each.sent).drop_mw and not each.shown_as_limit:
+        if (sent := each.sent).drop_mw and not each.shown_as_limit and sent.feed is None:
             times_s, mw = (sent.t_s, each.due_s, each.end_s), (sent.drop_mw, each.answer.stacked_mw)
             yield OwedDrop(sent.id, None, sent.hall, *times_s, *mw)
 

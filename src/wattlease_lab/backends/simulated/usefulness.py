@@ -41,7 +41,7 @@ def _check_first_offer(plan: SimPlan, record: DrillRecord) -> Iterator[Finding]:
     rising = any(job.workload == SLOW_SWING and job.stops_by == "never" for job in scenario.jobs)
     for first in exchanges(record.history)[: alone and usual and not rising]:
         sent, answer = first.sent, first.answer
-        plain = sent.hall is None and sent.id.removesuffix("-offer") not in plan.options
+        plain = sent.scope is None and sent.id.removesuffix("-offer") not in plan.options
         if plain and sent.deadline_s >= LEAST_DEADLINE_S and answer.feasible_mw == 0:
             yield Finding("refusal", f"{sent.id}: nothing was on offer ({answer.reason})")
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.lab.backends.simulated.sites import site
 from wattlease_lab.backends.simulated.draw import finish
-from wattlease_lab.backends.simulated.mixed_draw import FEATURES, draw_mixed
+from wattlease_lab.backends.simulated.mixed_draw import FEATURES, FIRST_TREE_SEED, draw_mixed
 from wattlease_lab.backends.simulated.plan import Contracts, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
@@ -20,6 +20,7 @@ DROP = ScenarioEvent("e", 12, deadline_s=10, hold_s=30, drop_mw=0.015)
 BOOKED = ScenarioEvent("e", 12, deadline_s=10, hold_s=10, limit_mw=0.021, notice_s=150)
 RESTART = ScenarioFault("kill", "controller", at_s=54, share=1.0, for_s=1)
 FIRST_WITH_A_MINUTES_LIMIT = 10_005, 10_007, 10_009, 10_012
+FIRST_WITH_A_TREE = 20_007, 20_010, 20_011
 
 CLASHES = {
     "a mandatory order and the time limits that a booking counts on": SimPlan(
@@ -76,7 +77,14 @@ def test_a_minutes_limit_meets_every_feature():
     assert met >= {add.__name__.lstrip("_") for add in FEATURES}
 
 
+def test_the_tree_meets_every_feature():
+    plans = [draw_mixed(FIRST_TREE_SEED + number) for number in range(300)]
+    rated = [plan for plan in plans if any(scope.rating_w for scope in plan.scopes)]
+    assert {x for plan in rated for x in plan.kinds} >= {x.__name__.lstrip("_") for x in FEATURES}
+    assert all(draw_mixed(seed).scopes for seed in FIRST_WITH_A_TREE)
+
+
 @pytest.mark.full
-@pytest.mark.parametrize("seed", [*range(1, 13), *FIRST_WITH_A_MINUTES_LIMIT])
+@pytest.mark.parametrize("seed", [*range(1, 13), *FIRST_WITH_A_MINUTES_LIMIT, *FIRST_WITH_A_TREE])
 def test_a_random_mixed_run_passes(seed):
     assert Run(draw_mixed(seed)).play().violations == []
