@@ -3,7 +3,7 @@
 The product has its own. A check that borrowed them would move with a mistake in them.
 """
 
-from math import ceil
+from math import ceil, inf
 
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings, Timing
@@ -46,12 +46,15 @@ def lead_s(timing: Timing, ratings: Ratings) -> float:
 
 
 def longest_grace_s(site: Site) -> float:
-    """The whole minutes in which 70% of `ramp_mw_per_min` takes it from its peak to safe caps."""
-    if site.ramp_mw_per_min is None:
-        return 0.0
+    """The ride-through, and the whole minutes that the site then takes from its peak to safe caps.
+
+    It falls at 70% of `ramp_mw_per_min`, and after a ride-through at half of `ramp_mw_per_s`.
+    """
+    mw_per_min = 0.7 * (site.ramp_mw_per_min or inf)
+    mw_per_min = min(mw_per_min, 30 * site.ramp_mw_per_s if site.ride_through_s else inf)
     kinds = (site.type_named[server.type] for server in site.servers)
     fall_mw = sum(kind.peak_w - safe_cap_w(kind) for kind in kinds) / 1e6
-    return 60.0 * ceil(fall_mw / (0.7 * site.ramp_mw_per_min))
+    return site.ride_through_s + 60.0 * ceil(fall_mw / mw_per_min)
 
 
 def shortest_lease_s(site: Site) -> float:

@@ -120,7 +120,7 @@ class Bench:
         self.machine = machine = machine or Machine()
         self.now, self.reports, self.sequence = now, [], 0
         ports = Ports(
-            machine, machine, machine, machine, boot, cap_note=note, throttle=machine.throttle
+            machine, machine, machine, machine, boot, path_note=note, throttle=machine.throttle
         )
         self.agent = Agent(
             kind, Ratings(), Timing(), ("a", "b"), ports, self._hear, Random(seed), self.now

@@ -25,7 +25,7 @@ class Latch:
         live = [x for x in fire.latch if not self._is_released(x)]
         deepest = {x.key: x for x in sorted((*live, *self.triggers), key=lambda x: x.share)}
         self.triggers = tuple(x for x in deepest.values() if not self._is_released(x))
-        return bool(live) or not fire.latch
+        return bool(live)
 
     def begin_history(self) -> None:
         """A restored log numbers its next firings as the lost log numbered some that are over."""

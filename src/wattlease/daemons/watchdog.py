@@ -8,10 +8,12 @@ from pathlib import Path
 _RECORD = struct.Struct("<B36sdd")
 _VERSION = 1
 _NOTE = struct.Struct("<ddd")
-"""After the record: a cap, its taper, and the record's time again. An agent of an earlier release
+"""After the record: a cap, its slope, and the record's time again. An agent of an earlier release
 writes only the record, and so voids the note."""
 _LIMIT, _LIMIT_AT = struct.Struct("<Qd"), _RECORD.size + _NOTE.size
 """After the note: an instance's token, and what is left of its time limit."""
+_FALLS, _FALLS_AT = struct.Struct("<36sdd"), _LIMIT_AT + _LIMIT.size
+"""After that: a boot, and the times of the booked falls in it."""
 
 
 class FileWatchdog:
@@ -32,16 +34,24 @@ class FileWatchdog:
         note = _NOTE.pack(*self._noted, attended_until) if self._noted[0] else b""
         os.pwrite(self._fd, record + note, 0)
 
-    def note_cap(self, cap_w: float, taper_s: float) -> None:
-        self._noted = cap_w, taper_s
-        os.pwrite(self._fd, _NOTE.pack(cap_w, taper_s, self.read()), _RECORD.size)
+    def note_cap(self, cap_w: float, slope_s: float) -> None:
+        self._noted = cap_w, slope_s
+        os.pwrite(self._fd, _NOTE.pack(cap_w, slope_s, self.read()), _RECORD.size)
 
     def noted_cap(self) -> tuple[float, float]:
         if len(note := os.pread(self._fd, _NOTE.size, _RECORD.size)) < _NOTE.size:
             return 0.0, 0.0
-        cap_w, taper_s, attended_until = _NOTE.unpack(note)
+        cap_w, slope_s, attended_until = _NOTE.unpack(note)
         whole = 0 < attended_until == self.read() and 0 < cap_w < math.inf
-        return (cap_w, taper_s) if whole else (0.0, 0.0)
+        return (cap_w, slope_s) if whole else (0.0, 0.0)
+
+    def note_falls(self, cap_at: float, floor_at: float) -> None:
+        os.pwrite(self._fd, _FALLS.pack(self._boot_id, cap_at, floor_at), _FALLS_AT)
+
+    def noted_falls(self) -> tuple[float, float]:
+        note = os.pread(self._fd, _FALLS.size, _FALLS_AT).ljust(_FALLS.size)
+        boot_id, cap_at, floor_at = _FALLS.unpack(note)
+        return (cap_at, floor_at) if boot_id == self._boot_id else (math.inf, math.inf)
 
     def note_limit(self, token: int, left_s: float) -> None:
         os.pwrite(self._fd, _LIMIT.pack(token, left_s), _LIMIT_AT)

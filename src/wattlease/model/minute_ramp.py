@@ -5,8 +5,6 @@ the time that a server gets on top of each lease, so that leases end one after a
 journal/minute-ramp.md says how the shares below were chosen.
 """
 
-from math import ceil
-
 MINUTE_S = 60.0
 MEAN_S = 10.0
 SUDDEN_S = 15.0
@@ -25,8 +23,3 @@ MOST_GRACE_S = 7200.0
 
 def fall_w_per_s(mw_per_min: float) -> float:
     return FALL_SHARE * mw_per_min * 1e6 / MINUTE_S
-
-
-def grace_for_s(fall_w: float, mw_per_min: float) -> float:
-    """The time that so much takes to fall. It is in whole minutes, so that it seldom changes."""
-    return MINUTE_S * ceil(fall_w / fall_w_per_s(mw_per_min) / MINUTE_S)

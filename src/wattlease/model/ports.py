@@ -220,14 +220,20 @@ class Shipper(Protocol):
         """Unpack an intact copy into a folder, trying the shard's stores and then the others."""
 
 
-class CapNote(Protocol):
-    """The cap that an agent leaves for the next, which may keep it until the watchdog's time."""
+class PathNote(Protocol):
+    """The path that an agent leaves for the next, which may keep its cap to the watchdog's time."""
 
-    def note_cap(self, cap_w: float, taper_s: float) -> None:
-        """With the `taper_s` of the lease's grace."""
+    def note_cap(self, cap_w: float, slope_s: float) -> None:
+        """With `Path.slope_s`."""
 
     def noted_cap(self) -> tuple[float, float]:
         """The same two. The cap is 0 if there is no note."""
+
+    def note_falls(self, cap_at: float, floor_at: float) -> None:
+        """The lease times of its booked falls, which are infinite if it has none."""
+
+    def noted_falls(self) -> tuple[float, float]:
+        """The same two, if they are of this boot."""
 
 
 class LimitNote(Protocol):

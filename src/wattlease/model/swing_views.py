@@ -4,7 +4,6 @@ from typing import Literal
 
 from msgspec import Struct
 
-from wattlease.model.minute_ramp import fall_w_per_s
 from wattlease.model.site import Site
 from wattlease.model.timing import Ratings
 
@@ -40,8 +39,8 @@ class LeaderlessFall(Struct):
     def of(cls, fall_w: float, site: Site, ratings: Ratings) -> "LeaderlessFall":
         """Leases end evenly over `spread_s`, and each cap then falls in a straight line."""
         spans_s = site.timing.spread_s, ratings.cap_settle_s
-        if site.ramp_mw_per_min is not None:
-            pace_w = min(fall_w_per_s(site.ramp_mw_per_min), fall_w / max(spans_s))
+        if site.lapse_w_per_s:
+            pace_w = min(site.lapse_w_per_s, fall_w / max(spans_s))
             return cls(fall_w / 1e6, sum(spans_s) + (pace_w and fall_w / pace_w), pace_w / 1e6)
         return cls(fall_w / 1e6, sum(spans_s), fall_w / 1e6 / max(spans_s))
 

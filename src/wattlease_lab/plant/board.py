@@ -52,11 +52,12 @@ LEAST_SHARE, CLOCK_ERROR = 12, 13
 UNSLOWED = 14
 """The share of the job's draw that belongs to tenants that no pause or throttle slows."""
 SHARED = 15
-NOTED_CAP, NOTED_TAPER = 16, 17
+NOTED_CAP, NOTED_SLOPE = 16, 17
 NOTED_TOKEN, NOTED_LEFT = 18, 19
 ASKED_SHARE, THROTTLE_FAIL_RATE = 20, 21
 LEAST_W = 22
-REALS = 23
+NOTED_CAP_AT, NOTED_FLOOR_AT = 23, 24
+REALS = 25
 
 UP, OFF, BOOTING = range(3)
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -183,13 +184,21 @@ class PlantServer:
     def read(self) -> float:
         return self._board.reals[at.WATCHDOG][self._column]
 
-    def note_cap(self, cap_w: float, taper_s: float) -> None:
+    def note_cap(self, cap_w: float, slope_s: float) -> None:
         self._board.reals[at.NOTED_CAP][self._column] = cap_w
-        self._board.reals[at.NOTED_TAPER][self._column] = taper_s
+        self._board.reals[at.NOTED_SLOPE][self._column] = slope_s
 
     def noted_cap(self) -> tuple[float, float]:
         reals = self._board.reals
-        return reals[at.NOTED_CAP][self._column], reals[at.NOTED_TAPER][self._column]
+        return reals[at.NOTED_CAP][self._column], reals[at.NOTED_SLOPE][self._column]
+
+    def note_falls(self, cap_at: float, floor_at: float) -> None:
+        self._board.reals[at.NOTED_CAP_AT][self._column] = cap_at
+        self._board.reals[at.NOTED_FLOOR_AT][self._column] = floor_at
+
+    def noted_falls(self) -> tuple[float, float]:
+        reals, column = self._board.reals, self._column
+        return reals[at.NOTED_CAP_AT][column] or inf, reals[at.NOTED_FLOOR_AT][column] or inf
 
     def note_limit(self, token: int, left_s: float) -> None:
         self._board.reals[at.NOTED_TOKEN][self._column] = token

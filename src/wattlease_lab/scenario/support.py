@@ -11,7 +11,6 @@ def require_supported(scenario: Scenario | FleetScenario) -> None:
         used = {
             "feeds": each.feeds,
             "batteries": each.batteries,
-            "site.ride_through_s": each.site.ride_through_s,
             "site.cell_size": (each.site.cell_size or each.servers) < each.servers,
         }
         if keys := [key for key, value in used.items() if value]:

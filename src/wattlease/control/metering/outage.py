@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask
 from wattlease.control.bounds.tallied import (
     Told,
@@ -130,8 +129,8 @@ def run_down_w(
     if (contact := history.contact) is None:
         return capped_w
     # Relays went on renewing leases after the last digest that the predecessor got.
-    lapsed_s = contact.calendar_s + site.timing.relay_s + site.timing.lease_s
-    turns_s = max(contact.power_w[-1] - capped_w[-1], 0) / ramp_limit.fall_pace_w_per_s(site)
+    lapsed_s = contact.calendar_s + site.timing.relay_s + site.timing.lease_s + site.ride_through_s
+    turns_s = max(contact.power_w[-1] - capped_w[-1], 0) / (site.lapse_w_per_s or NEVER)
     course_s = lapsed_s - site.timing.spread_s, lapsed_s + site.ratings.cap_settle_s + turns_s
 
     def power_w(at_s: float) -> Floats:

@@ -48,6 +48,7 @@ class CeilingKeeper:
         if allowed and (self._server_table.rise_cap_w > allowed.cap_w).any():
             raise ValueError("a raise is higher than the log allows")
         needed = limit_is_near or view.silent.sum() > view.inventory.silent_budget
+        needed &= ramp_limit.has_minute_limit(view.inventory.site)
         if self._logging:
             return
         if view.now < self._renewed_at + RENEW_S:

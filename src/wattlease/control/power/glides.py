@@ -8,11 +8,11 @@ Glides in different halls or racks take turns, as `shared_pace` explains.
 
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import LONG_AGO
+from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.limits import Limit, LimitId, with_pursuits
 from wattlease.control.plan.aiming import choose
 from wattlease.control.plan.levels import levels
@@ -75,6 +75,8 @@ class Glides:
         """The limits that are near enough for their falls to have to begin, the first due first."""
         self.coming_w = 0.0
         """What the gentle ones will take from the site's meter within a minute."""
+        self.far_until = NEVER
+        """When the next limit will be among those `ahead`."""
 
     def with_promises(self, now: LeaseTime) -> list[Limit]:
         """All that the governor works to, the first due first."""
@@ -138,6 +140,9 @@ class Glides:
         # Every scope that has a limit may need its turn in the same stretch of time.
         slowest_w = pace_w / (1 + view.inventory.halls + len(commitments.on_racks()))
         horizon = now + commitments.lead_s + most_w(view, WHOLE_SITE) / slowest_w
+        coming = (x.due for x in commitments.limits if x.lowers and x.due > now)
+        dues = *islice(coming, 1), *(x.due for x in commitments.moving.limits if x.due > now)
+        self.far_until = min(dues, default=NEVER) - (horizon - now)
         near = [*takewhile(lambda x: x.due < horizon, commitments.limits)]
         near = [x for x in near if x.lowers and not commitments.is_withheld(x)]
         ahead, lowest_w = [], dict[int, float]()

@@ -1,6 +1,6 @@
 """How a site with `ramp_mw_per_min` would reach its booked targets if it lost its leader now.
 
-Two things lower it then: leases that end, and the stairs in which relays floor jobs. They share one
+Two things lower it then: leases that end, and the stairs in which paths floor jobs. They share one
 pace. Each target's stairs come as late as they can, and the leases end in the time that is left,
 those that a target needs first.
 """

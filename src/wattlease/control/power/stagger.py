@@ -3,7 +3,8 @@
 The units stand in a queue. A unit's grace is the time that all those up to it take to fall from
 their present draws to their safe caps. Those that are worth least go first, so a short outage costs
 little. Those under a coming limit go before all others, so that their scope keeps to its glide.
-No lease ends while relays would be pausing jobs for a hall's limit.
+No lease ends while paths would be flooring jobs for a hall's limit. With `ride_through_s`, the
+whole queue waits that long, unless a glide needs it sooner.
 """
 
 from collections.abc import Callable
@@ -18,6 +19,7 @@ from wattlease.control.decisions import Decisions
 from wattlease.control.limits import Limit
 from wattlease.control.power import leaderless
 from wattlease.control.power.ceiling_keeper import SPARE_GRACE_S, CeilingKeeper
+from wattlease.control.power.glides import Glides
 from wattlease.control.power.shared_pace import lapsing_w
 from wattlease.control.ramp.book import RampBook
 from wattlease.control.ramp.minute import bound_for_w
@@ -47,6 +49,7 @@ class Stagger:
     calm: Callable[[LeaseTime], bool]
     """Whether a new term would cost no commitment any of its time."""
     _chosen_at: LeaseTime = LONG_AGO
+    _ride_s: float = 0.0
 
     def __post_init__(self) -> None:
         revision = self.allocations.ledger.revision
@@ -56,16 +59,16 @@ class Stagger:
         self._queued_w: Floats | None = None
         """What each server was bound for when the newest graces were worked out."""
 
-    def tick(self, view: SiteSnapshot, ahead: list[Limit], any_begun: bool) -> None:
-        """`ahead` has the limits that will soon be due, the first due first."""
-        graces, now = self.server_table.graces, view.now
+    def tick(self, view: SiteSnapshot, glides: Glides, any_begun: bool) -> None:
+        graces, now, ahead = self.server_table.graces, view.now, glides.ahead
         if graces is None:
             return
         self.ceilings.tick(view, graces, any_begun or bool(ahead))
         if self._unsent is None and now >= self._chosen_at + EVERY_S:
             self._chosen_at = now
             fresh_w = self.book.minute.fresh_w if self.book.minute else 0.0
-            new = graces_for(view, graces, ahead, fresh_w)
+            self._ride_s = min(view.inventory.site.ride_through_s, max(glides.far_until - now, 0.0))
+            new = graces_for(view, graces, ahead, fresh_w, self._ride_s)
             if not graces.chosen or np.abs(new.extra_s - graces.extra_s).max() >= WORTH_SENDING_S:
                 self._unsent = new
             self._queued_w = view.likely.level_w(view.cap_w, view.run)
@@ -80,16 +83,17 @@ class Stagger:
         A leader that was lost before its next choice would leave the site to fall from too high.
         """
         table, site = self.server_table, view.inventory.site
-        if table.graces is None or self._queued_w is None or not table.raise_from.any():
+        if not (table.graces and site.turns_s and table.raise_from.any()) or self._queued_w is None:
             return
         ordered_w = view.likely.level_w(view.cap_w, view.run)
         ordered_w = select(table.raise_from != 0, view.likely.running_w(table.cap_w), ordered_w)
-        risen_s = (ordered_w - self._queued_w) * ~view.silent / ramp_limit.fall_pace_w_per_s(site)
+        risen_s = (ordered_w - self._queued_w) * ~view.silent / site.lapse_w_per_s
         if table.graces.chosen and risen_s.sum() >= WORTH_HURRYING_S:
             self._queued_w = ordered_w
-            sooner = _brought_forward(table.graces, risen_s, view.silent)
+            sooner = _brought_forward(table.graces, risen_s, view.silent, self._ride_s)
             table.stagger(table.graces.replaced_by(sooner, view.now))
-            self._unsent = self._unsent and _brought_forward(self._unsent, risen_s, view.silent)
+            if self._unsent:
+                self._unsent = _brought_forward(self._unsent, risen_s, view.silent, self._ride_s)
 
     def _forget_former_grace(self, now: LeaseTime) -> None:
         """Once no lease from before this term can be left, the log need not allow for any."""
@@ -102,7 +106,9 @@ class Stagger:
                 self.decisions.decide(self, change, TAKER)
 
 
-def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: float) -> Graces:
+def graces_for(
+    view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: float, ride_s: float = 0.0
+) -> Graces:
     """Those to take the place of the `given` ones.
 
     The first `fresh_w` get none, since the fall is measured from the site's 10 s mean.
@@ -110,10 +116,10 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: f
     site, units = view.inventory.site, view.units
     kept, held_s, left_s = _of_the_silent(view, given)
     extra_s: Floats
-    if not ramp_limit.has_minute_limit(site):
+    if not site.turns_s:
         extra_s = taper_s = np.zeros(view.inventory.count)
     else:
-        pace_w, order = ramp_limit.fall_pace_w_per_s(site), _queue(view, ahead)
+        pace_w, order = site.lapse_w_per_s, _queue(view, ahead)
         each_s = lapse_falls_w(view) / pace_w
         fixed = left_s[lapsing := np.flatnonzero(kept)]
         # The estimate of one that this leader has never heard is already at its safe cap.
@@ -123,28 +129,31 @@ def graces_for(view: SiteSnapshot, given: Graces, ahead: list[Limit], fresh_w: f
         # A target for the whole site needs every lease, so none can be put off behind its stairs.
         flights = leaderless.flights((x for x in ahead if x.scope != WHOLE_SITE), view).values()
         stairs = leaderless.busy_times_s(flights, view.now + site.timing.lease_s)
-        fixed, fixed_s = np.append(fixed, stairs[0]), np.append(fixed_s, stairs[1])
+        fixed, fixed_s = np.append(fixed, stairs[0]) - ride_s, np.append(fixed_s, stairs[1])
         turn_s, ends_s = units.sum(each_s), np.empty(units.count)
         ends_s[order] = _around(excess(np.cumsum(turn_s[order]) - fresh_w / pace_w), fixed, fixed_s)
-        ends_s *= min(site.needed_grace_s / max(ends_s.max(initial=0), 1e-9), 1.0)
-        extra_s = np.minimum(units.spread(ends_s), site.needed_grace_s).astype(float)
+        ends_s *= min(site.turns_s / max(ends_s.max(initial=0), 1e-9), 1.0)
+        extra_s = np.minimum(units.spread(ends_s), site.turns_s).astype(float)
         # A server whose cap fails cannot taper, so it falls as its turn begins.
         extra_s = excess(extra_s - units.spread(turn_s) * view.draws.capless)
         tapers = turn_s > view.ratings.cap_check_s
         taper_s = np.minimum(units.spread(turn_s * tapers), extra_s)
+        extra_s = extra_s + ride_s
     # Should a silent server get a lease after all, it keeps its turn, so its ceiling can come down.
     extra_s = np.where(kept, left_s, extra_s)
     taper_s = np.minimum(np.where(kept, given.taper_s, taper_s), extra_s)
     return given._replace(extra_s=extra_s, taper_s=taper_s, held_s=np.where(kept, held_s, extra_s))
 
 
-def _brought_forward(given: Graces, risen_s: Floats, silent: Mask) -> Graces:
+def _brought_forward(given: Graces, risen_s: Floats, silent: Mask, ride_s: float) -> Graces:
     """Each turn ends sooner by what has risen behind it. No grace grows, so none needs the log."""
     order = np.argsort(given.extra_s, kind="stable")
     sums_s = np.cumsum(risen_s[order], dtype=float)
     last = given.extra_s[order].searchsorted(given.extra_s, side="right") - 1
-    extra_s = excess(given.extra_s - excess(sums_s[-1] - sums_s[last]) * ~silent)
-    taper_s, held_s = np.minimum(given.taper_s, extra_s), np.where(silent, given.held_s, extra_s)
+    waits_s = np.minimum(given.extra_s, ride_s)
+    extra_s = np.maximum(given.extra_s - excess(sums_s[-1] - sums_s[last]) * ~silent, waits_s)
+    taper_s = np.minimum(given.taper_s, extra_s - waits_s)
+    held_s = np.where(silent, given.held_s, extra_s)
     return given._replace(extra_s=extra_s, taper_s=taper_s, held_s=held_s)
 
 

@@ -1,20 +1,17 @@
-"""The time that each server gets on top of its lease, on a site with `ramp_mw_per_min`."""
+"""The time that each server gets on top of its lease, to ride through or to wait its turn."""
 
 from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints
+from wattlease.control.arrays import Floats
 from wattlease.control.frozen import freeze
 from wattlease.control.servers.ceilings import Ceilings
-from wattlease.model.leases import GRACE_FIELDS
 from wattlease.model.timing import LONG_AGO, LeaseTime
-
-GRACE = np.dtype(GRACE_FIELDS)
 
 
 class Graces(NamedTuple):
-    """By server. `Grace`, which a lease carries, explains the first two."""
+    """By server. The first two are `Path.hold_s` and `Path.slope_s`."""
 
     extra_s: Floats
     taper_s: Floats
@@ -57,9 +54,3 @@ class Graces(NamedTuple):
         known = np.maximum(renewed_by + self.extra_s, self.former_until)
         known = np.maximum(known, self.inherited_until(renewed_by))
         return np.minimum(known, renewed_by + self.longest_s)
-
-    def packed(self, servers: Ints) -> bytes:
-        """What follows the orders in the table of the relay that serves these."""
-        rows = np.empty(len(servers), GRACE)
-        rows["extra_s"], rows["taper_s"] = self.extra_s[servers], self.taper_s[servers]
-        return rows.tobytes() if self.chosen else b""

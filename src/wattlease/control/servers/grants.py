@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
+from wattlease.control.servers import paths
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.pushers import Pushers
 from wattlease.control.servers.release_spread import release_spread_s
@@ -226,15 +227,15 @@ class Grants:
             quoted_at = link.stamp + link.offset_s
             # A relay that hears us and is not heard must not renew leases unseen.
             end = min(self._vouched_at(), link.heard_at) + timing.lease_s * (1 - timing.drift)
-            table = self._table(index, quoted_at) if link.behind_since <= now else None
-            grant = Grant(
-                grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
-            )
+            terms = link.boot, link.stamp, end - quoted_at, link.table_number
+            grant = Grant(grant.term, *terms, tasks=tasks)
+            if link.behind_since <= now:
+                self._add_table(grant, index, quoted_at)
         grant.format, grant.history = self._server_table.format, self._server_table.history
         grant.committed, grant.release_s = self._committed(), self._release_s
         self._send(link.name, grant)
 
-    def _table(self, index: int, quoted_at: LeaseTime) -> bytes:
+    def _add_table(self, grant: Grant, index: int, quoted_at: LeaseTime) -> None:
         server_table, servers = self._server_table, self._inventory.served[index]
         table = np.empty(len(servers), ORDER)
         table["sequence"] = server_table.sequence[servers]
@@ -245,5 +246,5 @@ class Grants:
         pusher = self._pushers.relay[servers]
         mine = self._backed[servers] | (pusher == index) | self._lost[pusher]
         table["push"] = mine & (server_table.owed_since[servers] < NEVER)
-        graces = server_table.graces
-        return table.tobytes() + graces.packed(servers) if graces else table.tobytes()
+        grant.table, grant.path_number = table.tobytes(), server_table.path_number
+        grant.paths = paths.packed(server_table.graces, server_table.falls, servers, quoted_at)

@@ -140,7 +140,7 @@ class AgentPack(Pack):
             shipper,
             hardware,
             hardware.boot,
-            cap_note=hardware,
+            path_note=hardware,
             limit_note=hardware,
             throttle=throttle,
         )
