@@ -145,12 +145,12 @@ class Bench:
             self.agent.tick(self.now)
         self.now = until
 
-    def lease(self, cap_w=1000, run=True, rise=False, term=1, tasks=()):
+    def lease(self, cap_w=1000, run=True, rise=False, term=1, tasks=(), path=None):
         self.sequence += 1
         report = self.report
         version = report.version if rise else 0
         head = report.session, report.counter, 1, 0.0, term, self.sequence
-        return Lease(*head, cap_w, run, 4.5, version, 1.5, False, tuple(tasks))
+        return Lease(*head, cap_w, run, 4.5, version, 1.5, False, tuple(tasks), path=path)
 
     def deliver(self, lease):
         self.agent.receive("a", lease, self.now)

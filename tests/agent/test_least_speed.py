@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tests.agent.fakes import KIND, Bench, Machine
 from wattlease.model.lever import SpeedFloor
-from wattlease.model.triggers import Fire
+from wattlease.model.triggers import Fire, Trigger
 
 LEAST_W = 700
 
@@ -34,7 +34,9 @@ def test_an_order_stops_at_the_floor():
 
 def test_a_firing_stops_at_the_floor():
     bench = at_its_peak()
-    bench.deliver(replace(bench.lease(), fire=Fire(pause=True, cap=True)))
+    bench.deliver(
+        replace(bench.lease(), fire=Fire(pause=True, cap=True, latch=(Trigger(1, 1, 1.0, 0.0),)))
+    )
     bench.wait(1)
     assert bench.machine.cap_w == LEAST_W
 

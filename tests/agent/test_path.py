@@ -1,4 +1,4 @@
-"""Staggered leases, as one server keeps them."""
+"""A lease's path, as one server follows it."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,12 +7,18 @@ from tests.agent.fakes import KIND, Bench
 from wattlease.agent.guard import Guard
 from wattlease.daemons.watchdog import FileWatchdog
 from wattlease.model import leases
-from wattlease.model.tasks import Grace
-from wattlease.model.timing import Ratings, Timing
+from wattlease.model.leases import Path
+from wattlease.model.timing import NEVER, Ratings, Timing
 
 
 class PaperNote:
-    noted = 0.0, 0.0
+    noted, falls = (0.0, 0.0), (NEVER, NEVER)
+
+    def note_falls(self, *falls):
+        self.falls = falls
+
+    def noted_falls(self):
+        return self.falls
 
     def note_cap(self, cap_w, taper_s):
         self.noted = cap_w, taper_s
@@ -23,7 +29,7 @@ class PaperNote:
 
 def with_grace(extra_s=60.0, taper_s=0.0, cap_w=1000, note=None):
     bench = Bench(note=note)
-    bench.grant(cap_w, rise=True, tasks=[Grace(extra_s, taper_s)])
+    bench.grant(cap_w, rise=True, path=Path(0, extra_s, taper_s))
     return bench
 
 
@@ -53,14 +59,14 @@ def test_a_lease_with_no_grace_leaves_a_longer_one_as_it_is():
 
 def test_a_shorter_grace_replaces_a_longer_one():
     bench = with_grace()
-    bench.grant(tasks=[Grace(10, 0)])
+    bench.grant(path=Path(0, 10, 0))
     bench.wait(14.5)
     assert bench.machine.cap_w == 400
 
 
 def test_an_older_leases_long_grace_is_not_added_to_a_newer_lease():
     bench = with_grace(10)
-    bench.deliver(replace(bench.lease(tasks=[Grace(60, 0)]), lease_s=1.5))
+    bench.deliver(replace(bench.lease(path=Path(0, 60, 0)), lease_s=1.5))
     assert bench.now + 59 < bench.machine.attended_until <= bench.now + 61.5
 
 
@@ -68,7 +74,7 @@ def test_a_relay_that_has_lost_its_leader_cannot_renew_a_grace():
     bench = with_grace()
     for _ in range(65):
         bench.wait(1)
-        bench.deliver(replace(bench.lease(tasks=[Grace(60, 0)]), lease_s=0.0))
+        bench.deliver(replace(bench.lease(path=Path(0, 60, 0)), lease_s=0.0))
     assert bench.machine.cap_w == 400
 
 
@@ -87,7 +93,7 @@ def test_a_large_gangs_server_comes_down_evenly_in_its_turn(restart_s):
 
 def test_a_restarted_agent_keeps_the_last_cap_until_the_lease_ends():
     bench = with_grace(note=(note := PaperNote()))
-    bench.grant(700, tasks=[Grace(60, 0)])
+    bench.grant(700, path=Path(0, 60, 0))
     again = Bench(bench.machine, seed=2, now=bench.now + 20, note=note)
     assert again.machine.cap_w == again.report.cap_w == 700
     assert again.report.flags & leases.LEASED
@@ -95,10 +101,10 @@ def test_a_restarted_agent_keeps_the_last_cap_until_the_lease_ends():
     assert again.machine.cap_w == 400
 
 
-@pytest.mark.parametrize(("tasks", "after_s"), [([], 1), ([Grace(60, 0)], 65)])
-def test_with_no_grace_left_a_restarted_agent_starts_at_the_lowest_cap(tasks, after_s):
+@pytest.mark.parametrize(("path", "after_s"), [(None, 1), (Path(0, 60), 65)])
+def test_with_no_grace_left_a_restarted_agent_starts_at_the_lowest_cap(path, after_s):
     bench = Bench(note=(note := PaperNote()))
-    bench.grant(1000, rise=True, tasks=tasks)
+    bench.grant(1000, rise=True, path=path)
     assert Bench(bench.machine, now=bench.now + after_s, note=note, first_s=0).machine.cap_w == 400
 
 
@@ -139,3 +145,84 @@ def test_the_guards_file_keeps_a_time_limit_beside_the_cap(tmp_path):
     first.write(60.0)
     second = FileWatchdog(tmp_path / "watchdog")
     assert (second.read(), *second.noted_cap(), *second.noted_limit()) == (60, 700, 5, 7, 15.5)
+
+
+def test_the_guards_file_keeps_booked_falls_for_the_next_agent(tmp_path):
+    first = FileWatchdog(tmp_path / "watchdog")
+    first.note_limit(7, 15.5)
+    assert first.noted_falls() == (NEVER, NEVER)
+    first.note_falls(70.0, NEVER)
+    second = FileWatchdog(tmp_path / "watchdog")
+    assert (*second.noted_falls(), *second.noted_limit()) == (70, NEVER, 7, 15.5)
+
+
+def booked(note=None, **falls_s):
+    bench = Bench(note=note)
+    bench.grant(tasks=[bench.start(1)])
+    bench.grant(1000, rise=True, path=Path(1, 60, **falls_s))
+    return bench
+
+
+def state(bench):
+    return bench.machine.cap_w, bool(bench.report.flags & leases.RUN)
+
+
+def test_a_server_that_hears_nothing_takes_each_booked_fall_at_its_time():
+    bench, seen = booked(cap_s=20, floor_s=30), []
+    for seconds in (19.9, 0.1, 9.9, 0.1):
+        bench.wait(seconds)
+        seen.append(state(bench))
+    assert seen == [(1000, True), (400, True), (400, True), (400, False)]
+
+
+def test_a_booked_fall_waits_for_as_long_as_a_leader_renews_the_lease():
+    bench = booked(floor_s=1)
+    for second in range(10):
+        bench.wait(1)
+        bench.grant(path=Path(1, 60, floor_s=-second))
+    assert state(bench) == (1000, True)
+    bench.wait(4.5)
+    assert state(bench) == (400, False)
+
+
+@pytest.mark.parametrize(
+    ("term", "path", "stands"),
+    [(1, Path(2), False), (2, Path(1), False), (2, Path(), True), (2, None, True)],
+)
+def test_booked_falls_stand_until_a_leader_replaces_them(term, path, stands):
+    bench = booked(floor_s=20)
+    bench.grant(term=term, path=path)
+    bench.wait(21)
+    assert state(bench) == ((400, False) if stands else (1000, True))
+
+
+def test_a_relay_that_is_behind_cannot_bring_back_a_cancelled_fall():
+    bench = booked(floor_s=20)
+    bench.grant(path=Path(2, 60))
+    bench.grant(path=Path(1, 60, floor_s=20))
+    bench.wait(30)
+    assert state(bench) == (1000, True)
+
+
+def test_a_relay_that_has_lost_its_leader_still_tells_of_a_booking():
+    bench = booked()
+    bench.wait(10)
+    bench.deliver(replace(bench.lease(path=Path(2, 60, floor_s=5)), lease_s=0.0))
+    bench.wait(5)
+    assert state(bench) == (400, False)
+
+
+def test_a_restarted_agent_takes_the_last_ones_booked_falls():
+    bench = booked(note := PaperNote(), floor_s=20)
+    again = Bench(bench.machine, seed=2, now=bench.now + 10, note=note)
+    assert state(again) == (1000, True)
+    again.wait(9)
+    assert state(again) == (400, False)
+
+
+def test_the_guard_caps_for_a_dead_agents_booked_fall():
+    bench = booked(cap_s=20)
+    guard, now = bench.machine.guard(), bench.now
+    while bench.machine.cap_w == 1000:
+        guard.tick(now := max(now, guard.wake_at))
+    assert now == pytest.approx(bench.now + 20 + Timing().guard_s, abs=0.1)

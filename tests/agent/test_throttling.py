@@ -14,7 +14,7 @@ from wattlease.agent.throttling import GIVES_UP_FOR_S, REASSERT_S
 from wattlease.model import leases, lever
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import DIPPING, NO_THROTTLE, OVER_CAP, OVER_THROTTLE, STUCK
-from wattlease.model.triggers import Fire
+from wattlease.model.triggers import Fire, Trigger
 
 FROZEN = lever.LEAST_SHARE
 DIP_S = lever.DIP_HOLD_S + lever.DIP_RETURN_S
@@ -69,7 +69,9 @@ def test_a_job_that_states_its_least_run_is_never_taken_under_it(least_run, leve
 def test_a_job_that_allows_no_throttle_is_only_capped():
     bench = LeverBench(1.0)
     bench.order(130)
-    bench.deliver(replace(bench.lease(130), fire=Fire(pause=True, cap=True)))
+    bench.deliver(
+        replace(bench.lease(130), fire=Fire(pause=True, cap=True, latch=(Trigger(1, 1, 1.0, 0.0),)))
+    )
     bench.hold(5)
     assert (bench.throttle.commands, bench.report.cap_w, draw_w(bench)) == ([], 400, 400)
 
@@ -86,7 +88,7 @@ def test_a_freeze_comes_with_the_deepest_throttle_which_outlasts_the_resume():
 
 def test_a_firing_takes_a_job_to_its_floor_and_does_not_stop_it():
     bench = LeverBench()
-    bench.deliver(replace(bench.lease(), fire=Fire(pause=True)))
+    bench.deliver(replace(bench.lease(), fire=Fire(pause=True, latch=(Trigger(1, 1, 1.0, 0.0),))))
     bench.hold(5)
     assert (bench.machine.rank.paused, draw_w(bench)) == (False, approx(175))
 

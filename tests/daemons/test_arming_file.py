@@ -3,15 +3,15 @@ import time
 import pytest
 
 from wattlease.daemons.arming_file import FILE_NAME, ArmingFile
-from wattlease.model.triggers import Arming, KeptArming, Timer
+from wattlease.model.triggers import Arm, Arming, KeptArming
 from wattlease.system import clock
 
-TIMERS = [Timer(5.0, 9.0, -1, 3)]
+ARMS = [Arm(7, 1, 49.7, None, [(5.0, 9.0)], 4000.0, None, 30_000.0, 10.0, bytes(8))]
 
 
 @pytest.fixture
 def folder(tmp_path):
-    arming = Arming(0, 1, 1, b"site", 7, clock.now() - 3, [], TIMERS, bytes(4))
+    arming = Arming(0, 1, 1, b"site", 7, clock.now() - 3, ARMS, [], bytes(4))
     ArmingFile(tmp_path).write(KeptArming(arming, ["n0"]))
     while not (tmp_path / FILE_NAME).exists():
         time.sleep(0.01)
@@ -22,7 +22,7 @@ def test_an_arming_keeps_its_age_though_the_machine_has_restarted(folder, monkey
     (path, stamp), before = folder, clock.now
     monkeypatch.setattr(clock, "now", lambda: before() - 1000)
     arming = ArmingFile(path).read().arming
-    assert (arming.stamp, arming.timers) == (pytest.approx(stamp - 1000, abs=5), TIMERS)
+    assert (arming.stamp, arming.arms) == (pytest.approx(stamp - 1000, abs=5), ARMS)
 
 
 def test_one_that_is_missing_or_torn_is_no_arming(folder):

@@ -70,7 +70,7 @@ from wattlease.model.shares import SiteFacts
 from wattlease.model.standing import PlannedLimit, StandingLimitRequest
 from wattlease.model.stop_curves import StopMeasure
 from wattlease.model.tasks import Start
-from wattlease.model.triggers import Arm, Arming, GoodTokens, KeptArming, Timer, Trigger
+from wattlease.model.triggers import Arm, Arming, GoodTokens, KeptArming, Trigger
 from wattlease.model.views import Departures, Period
 from wattlease.persistence import backups, genesis, logdisk
 from wattlease.replication import access
@@ -443,11 +443,11 @@ def make_fleet(out):
 
 
 def make_relay(out):
-    """A reserve that has fired, and a timer for a booked event."""
+    """A reserve that has fired."""
     arm = Arm(7, 1, 49.7, None, [(0.0, 900.0)], 4000.0, 1.0, 30_000.0, 10.0, bytes(8), 0.1)
-    terms = [arm], [Timer(60.0, 120.0, -1, 1)], bytes([1, 0, 2, 0, 0, 0, 1, 0]), GoodTokens((3,), 1)
+    terms = [arm], [], bytes([1, 0, 2, 0, 0, 0, 1, 0]), GoodTokens((3,), 1)
     arming = Arming(0, 2, 5, b"a roster", 77, 10.0, *terms)
-    kept = KeptArming(arming, ["n00", "n01"], [0.0, 0.0], [Trigger(7, 1, 1.0, NOON.timestamp())])
+    kept = KeptArming(arming, ["n00", "n01"], [Trigger(7, 1, 1.0, NOON.timestamp())])
     ArmingFile(out / "relay")._write(kept)
     expect(out, "arming", msgpack.decode((out / "relay/arming").read_bytes(), type=KeptArming))
 

@@ -5,8 +5,9 @@ import msgspec
 RETIRED = {
     *("slice_gap_mw", "slice_overshoot", "needs_slice_gap_mw"),
     *("phase_s", "slice_terms", "stop", "stops", "last_sampled", "last_unsliced", "blur_w"),
+    *("timers", "graces_s"),
 }
-"""Fields that served slices and measured stops, up to format 6."""
+"""Fields that served slices, measured stops and relays' timers, up to format 6."""
 
 
 def plain(value):

@@ -14,8 +14,6 @@ from wattlease.system.files import write_private
 from wattlease.system.sidetrack import Sidetrack
 
 FILE_NAME = "arming"
-_FORMAT_6_FIELDS, _FORMAT_6_TIMERS = 11, 8
-"""Until format 6 an arming also had timers, which each leader makes afresh from the log."""
 
 
 class ArmingFile:
@@ -30,10 +28,8 @@ class ArmingFile:
     def read(self) -> KeptArming | None:
         """None if it is missing or damaged. The relay then waits for a leader to arm it."""
         with suppress(OSError, msgspec.DecodeError):
-            stored = msgspec.msgpack.decode(self._path.read_bytes(), type=dict[str, list[object]])
-            if len(arming := stored.get("arming", [])) == _FORMAT_6_FIELDS:
-                del arming[_FORMAT_6_TIMERS]
-            return _shifted(msgspec.convert(stored, KeptArming), clock.now() - time.time())
+            kept = msgspec.msgpack.decode(self._path.read_bytes(), type=KeptArming)
+            return _shifted(kept, clock.now() - time.time())
         return None
 
     def write(self, kept: KeptArming) -> None:

@@ -13,7 +13,6 @@ from wattlease_lab.cli.drill import read_scenario
     [
         (FEED, "feeds"),
         (FEED + BATTERY, "batteries"),
-        ("[site]\nride_through_s = 5", "ride_through_s"),
         ("[site]\ncell_size = 15", "cell_size"),
     ],
 )

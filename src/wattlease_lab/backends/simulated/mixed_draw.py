@@ -16,6 +16,7 @@ from wattlease_lab.backends.simulated import (
     reserve_draw,
     standing_draw,
 )
+from wattlease_lab.backends.simulated.path_draw import with_paths
 from wattlease_lab.backends.simulated.plan import Order, OrderKind, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.reserve_draw import BOOKED_S
 from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
@@ -53,7 +54,7 @@ def draw_mixed(seed: int) -> SimPlan:
         own_rng = Random(f"{seed} mixed {name}")
         if own_rng.random() < share and not (is_tight and add in _STEEP):
             plan = replace(add(own_rng, plan, busy_s), kinds=(*plan.kinds, name))
-    plan = _with_faults(rng, plan, busy_s)
+    plan = with_paths(seed, _with_faults(rng, plan, busy_s))
     if has_minute_ramp:
         least_mw = 0.0 if is_tight else 2 * busy_mw(plan.scenario)
         plan = minute_draw.with_minute_ramp(minute_rng, plan, least_mw)
