@@ -3,7 +3,6 @@ import pytest
 from tests.control.power.test_book_of_falls import send_limit
 from tests.control.power.test_minute_ramp import LIMIT_MW, gentle_site, largest_change_mw
 from tests.known.marks import known, require, setting_up
-from wattlease_lab.scenario.schema import JobGroup
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
@@ -16,13 +15,4 @@ def test_a_gentle_limit_that_comes_in_another_halls_glide_keeps_the_minutes_limi
         require(answer.result == "accepted", answer.reason)
         send_limit(live, 60, 0.013)
     live.wait(75)
-    assert largest_change_mw(live) <= LIMIT_MW
-
-
-@known("its caps could be lowered first, but its step from them to idle has no room at any time")
-def test_the_cancel_of_a_gang_that_is_too_large_to_stop_keeps_the_minutes_limit():
-    with setting_up():
-        live = gentle_site(jobs=(JobGroup("work", 4, nodes=5),))
-        live.end_jobs(1)
-    live.wait(90)
     assert largest_change_mw(live) <= LIMIT_MW

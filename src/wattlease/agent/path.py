@@ -17,6 +17,7 @@ class PathKeeper:
         "cap_at",
         "floor_at",
         "held",
+        "held_in",
         "noted_w",
     )
 
@@ -24,6 +25,8 @@ class PathKeeper:
         self._note = note
         self.held: Path | None = None
         """The one whose hold came with this agent's last fresh lease."""
+        self.held_in: tuple[int, int] | None = None
+        """The history and term of that lease."""
         self.noted_w, self._slope_s = note.noted_cap() if note else (0.0, 0.0)
         """What the next agent may keep until the hold ends. The cap is 0 if it may keep none."""
         self._slope_w_per_s: float | None = None

@@ -63,9 +63,17 @@ def _fall_from_peak(site: "Site") -> "LeaderlessFall":
     return LeaderlessFall.of(site.over_safe_caps_w, site, site.ratings)
 
 
+def _ride_through(site: "Site", lapse: "LeaderlessFall") -> str | None:
+    if site.ride_through_s:
+        return f"{site.ride_through_s:g} s before that fall begins"
+    if lapse.mw_per_s <= site.ramp_mw_per_s:
+        return None
+    return "none, and that fall passes the ramp limit: set ride_through_s to delay and pace it"
+
+
 def _describe(site: "Site") -> None:
     counts = Counter((server.hall, server.type) for server in site.servers)
-    rows = []
+    rows, lapse = [], _fall_from_peak(site)
     for (hall, name), count in counts.items():
         kind = site.type_named[name]
         totals_w = count * kind.leaseless_cap_w, count * kind.peak_w
@@ -87,6 +95,7 @@ def _describe(site: "Site") -> None:
                 "cut off",
                 f"a server is at its safe cap in {site.self_cap_s(site.ratings):g} s",
             ),
-            ("no leader", f"from its peak, {fall(_fall_from_peak(site))}"),
+            ("no leader", f"from its peak, {fall(lapse)}"),
+            ("ride-through", _ride_through(site, lapse)),
         )
     )

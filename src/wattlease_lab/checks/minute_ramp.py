@@ -105,11 +105,12 @@ def _check_fall(
 ) -> Iterator[Finding]:
     """Standing still would keep the limit too, but servers with no leader owe their lowest caps."""
     before = meter.between(lost_s - MEAN_S, lost_s)
-    falling = meter.between(lost_s + LEADERLESS_WAIT_S, back_s)
+    from_s = lost_s + ramp.ride_through_s + LEADERLESS_WAIT_S
+    falling = meter.between(from_s, back_s)
     if not len(before) or not len(falling):
         return
     t_s = falling.t_s
-    fallen_mw = LEADERLESS_PACE * ramp.mw_per_min * (t_s - lost_s - LEADERLESS_WAIT_S) / MINUTE_S
+    fallen_mw = LEADERLESS_PACE * ramp.mw_per_min * (t_s - from_s) / MINUTE_S
     most_mw = np.maximum(before.power_w().mean() / 1e6 - fallen_mw, ramp.lowest_caps_mw)
     ends_s = np.arange(ceil(t_s[0] + MEAN_S), t_s[-1], dtype=float)
     over_mw = means_before(t_s, falling.power_w() / 1e6 - most_mw, ends_s, MEAN_S)

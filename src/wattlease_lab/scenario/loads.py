@@ -26,7 +26,8 @@ def busy_mw(scenario: Scenario) -> float:
 def lowest_caps_mw(scenario: Scenario) -> float:
     """The most that the site draws at its lowest caps, with every job started.
 
-    Its share of stuck servers takes no cap, and is counted at peak.
+    Its share of stuck servers takes no cap, and is counted at peak. A job with a least speed keeps
+    the cap that this needs.
     """
     physics, total_w = scenario.physics, 0.0
     stuck = max(physics.cap_stuck_share, physics.true_cap_stuck_share or 0.0)
@@ -38,4 +39,12 @@ def lowest_caps_mw(scenario: Scenario) -> float:
         busy = min(kind.count, sum(waves))
         capped_w = kind.min_cap_w + stuck * (kind.peak_w - kind.min_cap_w)
         total_w += busy * capped_w + (kind.count - busy) * kind.idle_w
+        for job in (x for x in scenario.jobs_on(kind.name) if x.least_speed):
+            its = next(x for x in scenario.workloads if x.name == job.workload)
+            top_w = max(its.busy_w, its.true_busy_w or 0.0) * (
+                1 + max(its.swing, its.true_swing or 0.0)
+            )
+            share = (job.least_speed or 0.0) ** (1 / max(its.slowdown, its.true_slowdown or 0.0))
+            cap_w = kind.idle_w + share * (min(top_w, kind.peak_w) - kind.idle_w)
+            total_w += job.nodes * job.count * max(cap_w - kind.min_cap_w, 0.0)
     return total_w / 1e6

@@ -65,7 +65,7 @@ def test_a_new_leader_keeps_the_falls_of_a_booking_and_clears_those_of_a_cancell
 @pytest.mark.parametrize("lost", ["controllers", "relays"])
 def test_an_outage_within_the_ride_through_changes_nothing(lost):
     live = LiveSite(20, layout=RIDING)
-    before_w, before = caps_w(live), live.ask(api.GetOffer(deadline_s=1))
+    before_w, before = caps_w(live), live.ask(api.GetOffer())
     kill(processes := getattr(live.cluster, lost))
     for second in range(90):
         live.wait(1)
@@ -73,9 +73,11 @@ def test_an_outage_within_the_ride_through_changes_nothing(lost):
         if second == 80:
             for each in processes:
                 each.revive()
-    after = live.ask(api.GetOffer(deadline_s=1))
+    after = live.ask(api.GetOffer())
     assert after.baseline_mw == pytest.approx(before.baseline_mw, rel=0.01)
-    assert after.firm_mw == pytest.approx(before.firm_mw, rel=0.02)
+    assert [x.firm_mw for x in after.firm] == [
+        pytest.approx(x.firm_mw, rel=0.02) for x in before.firm
+    ]
 
 
 def test_after_the_ride_through_the_site_falls_to_its_safe_caps_within_the_ramp_limit():

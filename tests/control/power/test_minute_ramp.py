@@ -218,10 +218,8 @@ def test_nor_does_it_hold_back_a_steep_one():
     live.assert_kept(live.event("e", 55, hold_s=10, hall="1", drop_mw=0.0135))
 
 
-def event_with_half_silent(silent_s, failover, young=False):
-    """Unless its leader is `young`, no lease of an earlier one can be left."""
+def event_with_half_silent(silent_s, failover):
     live = gentle_site(halls=2)
-    live.wait(0 if young else max(live.cluster.site.longest_grace_s + 10 - live.world.now, 0))
     silence_hall(live, "0")
     live.wait(silent_s)
     answer = live.event("e", 100, hold_s=10, limit_mw=live.power_mw() - 0.02)

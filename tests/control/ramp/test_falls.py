@@ -29,6 +29,18 @@ def test_cancels_take_turns(failover):
     assert largest_change_mw(live) <= LIMIT_MW
 
 
+@pytest.mark.parametrize("failover", [False, True])
+def test_the_cancel_of_a_gang_that_is_too_large_to_stop_keeps_the_minutes_limit(failover):
+    live = gentle_site(jobs=(JobGroup("work", 4, nodes=5),))
+    live.end_jobs(1)
+    live.wait(30)
+    if failover:
+        live.cluster.leader().kill()
+    live.wait(120)
+    assert live.status().jobs["running"] == 3 and live.power_mw() < FULL_MW - 0.024
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
 def test_a_cancel_leaves_the_pace_to_a_glide_that_is_about_to_begin():
     live = gentle_site(halls=2)
     answer = live.event("e", 76, hold_s=10, hall="0", drop_mw=0.0135)

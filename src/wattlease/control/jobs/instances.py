@@ -153,8 +153,18 @@ class InstanceReconciler:
         # A booking may be counting on a time limit, or on these servers being switched off.
         has_time = self.clock.seconds(now) < self.allocations.ends_s[servers[0]]
         may_wait = job.then == "cancelled" and has_time and not self._owed[servers].any()
-        proof.awaits_room = may_wait and not self.ramp.book.lets_go(servers)
+        proof.awaits_room = may_wait and (
+            self._comes_down(servers, now) or not self.ramp.book.lets_go(servers)
+        )
         return proof.awaits_room
+
+    def _comes_down(self, servers: list[int], now: LeaseTime) -> bool:
+        table, minute = self.server_table, self.ramp.book.minute
+        if minute is None or (levels_w := minute.falls.next_levels_w(servers)) is None:
+            return False
+        at = np.array(servers)[lower := levels_w < table.cap_w[servers] - 1]
+        table.order(at, levels_w[lower], table.run[at], now)
+        return True
 
     def forget(self, job: JobRecord) -> None:
         self._proofs.pop(job.number, None)

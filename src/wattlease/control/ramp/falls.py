@@ -76,6 +76,27 @@ class FallWindow:
         self._let_go_at[servers], self._busy_w[servers] = view.now, 0.0
         return True
 
+    def next_levels_w(self, servers: list[int]) -> Floats | None:
+        """A job whose end would be too large a step comes down first, a usual step at a time.
+
+        These are its orders for now. None says that it is as low as it needs to be, or can be.
+        """
+        if (view := self._view) is None or not view.run[servers].any():
+            return None
+        draws, cap_w = view.likely[np.array(servers)], view.cap_w[servers]
+        from_w = np.minimum(cap_w, draws.high_w)
+        room_w = excess(from_w - view.floor_w[servers]) * view.controlled[servers]
+        over_w = float(self._busy_w[servers].sum()) - LARGEST_STEP * self._limit_w
+        if min(over_w, spare_w := float(room_w.sum())) < len(servers):
+            return None
+        step_w = min(USUAL_STEP * self._limit_w, spare_w)
+        waits = self._is_awaited or step_w > self.room_w() or not view.rested[servers].all()
+        self._is_awaited = True
+        if waits:
+            return cap_w
+        self._level_w -= step_w
+        return np.floor(from_w - room_w * step_w / spare_w).clip(min=view.floor_w[servers])
+
     def room_w(self, step_w: float = 0.0) -> float:
         """What may fall now, in steps of this size. A larger step has a flatter line."""
         if self._view is None:

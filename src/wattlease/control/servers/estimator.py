@@ -185,8 +185,9 @@ class Estimator:
         )
         changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
-        quiet_since, graces = self._sightings.quiet_since, self._server_table.graces
-        leased_from = graces.put_off(quiet_since) if graces else quiet_since
+        leased_from, table = self._sightings.quiet_since, self._server_table
+        if table.graces:
+            leased_from = table.graces.put_off(leased_from, table.holds_ours)
         return self.envelope_type(
             self._inventory,
             self._server_table,

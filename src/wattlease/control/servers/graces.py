@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats
+from wattlease.control.arrays import Floats, Mask
 from wattlease.control.frozen import freeze
 from wattlease.control.servers.ceilings import Ceilings
 from wattlease.model.timing import LONG_AGO, LeaseTime
@@ -49,8 +49,11 @@ class Graces(NamedTuple):
         )
         return freeze(new._replace(former_until=until, chosen=True))
 
-    def put_off(self, renewed_by: Floats) -> Floats:
-        """From when a lease with no grace would count, to end as late as these servers' can."""
+    def put_off(self, renewed_by: Floats, ours: Mask) -> Floats:
+        """From when a lease with no grace would count, to end as late as these servers' can.
+
+        Those that are `ours` have no earlier leader's grace left.
+        """
         known = np.maximum(renewed_by + self.extra_s, self.former_until)
-        known = np.maximum(known, self.inherited_until(renewed_by))
+        known = np.where(ours, known, np.maximum(known, self.inherited_until(renewed_by)))
         return np.minimum(known, renewed_by + self.longest_s)

@@ -72,6 +72,13 @@ class ServerTable:
         """The servers that have been ordered under their lowest caps."""
         return self.cap_w < self._inventory.knee_w
 
+    @property
+    def holds_ours(self) -> Mask:
+        """The servers that have this leader's hold, too late for any other's to follow it."""
+        readings = self.readings
+        ours = (readings["flags"] & leases.NEW_HOLD != 0) & (readings["term"] == self.term)
+        return ours & (readings["heard"] > self.since + self._timing.lease_s)
+
     def spared(self) -> Mask:
         """The servers that renew their own leases, by their newest reports."""
         spared: Mask = (self.spared_at >= self.readings["heard"]) & (self.spared_at > LONG_AGO)
