@@ -26,8 +26,8 @@ def busy_mw(scenario: Scenario) -> float:
 def lowest_caps_mw(scenario: Scenario) -> float:
     """The most that the site draws at its lowest caps, with every job started.
 
-    Its share of stuck servers takes no cap, and is counted at peak. A job with a least speed keeps
-    the cap that this needs.
+    Its share of stuck servers takes no cap, and is counted at peak. Fans that lag keep their
+    share of the fall, and a job with a least speed keeps the cap that this needs.
     """
     physics, total_w = scenario.physics, 0.0
     stuck = max(physics.cap_stuck_share, physics.true_cap_stuck_share or 0.0)
@@ -37,7 +37,7 @@ def lowest_caps_mw(scenario: Scenario) -> float:
             for job in scenario.jobs_on(kind.name)
         )
         busy = min(kind.count, sum(waves))
-        capped_w = kind.min_cap_w + stuck * (kind.peak_w - kind.min_cap_w)
+        capped_w = kind.min_cap_w + (stuck + physics.true_tail_share) * (kind.peak_w - kind.min_cap_w)
         total_w += busy * capped_w + (kind.count - busy) * kind.idle_w
         for job in (x for x in scenario.jobs_on(kind.name) if x.least_speed):
             its = next(x for x in scenario.workloads if x.name == job.workload)

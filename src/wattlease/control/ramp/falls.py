@@ -85,7 +85,9 @@ class FallWindow:
             return None
         draws, cap_w = view.likely[np.array(servers)], view.cap_w[servers]
         from_w = np.minimum(cap_w, draws.high_w)
-        room_w = excess(from_w - view.floor_w[servers]) * view.controlled[servers]
+        # No promise rests on this, so a throttle that has yet to be timed will do.
+        floor_w = select(view.may_throttle, view.draws.floor_w, view.least_cap_w)[servers]
+        room_w = excess(from_w - floor_w) * view.controlled[servers]
         over_w = float(self._busy_w[servers].sum()) - LARGEST_STEP * self._limit_w
         if min(over_w, spare_w := float(room_w.sum())) < len(servers):
             return None
@@ -95,7 +97,7 @@ class FallWindow:
         if waits:
             return cap_w
         self._level_w -= step_w
-        return np.floor(from_w - room_w * step_w / spare_w).clip(min=view.floor_w[servers])
+        return np.floor(from_w - room_w * step_w / spare_w).clip(min=floor_w)
 
     def room_w(self, step_w: float = 0.0) -> float:
         """What may fall now, in steps of this size. A larger step has a flatter line."""
