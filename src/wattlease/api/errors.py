@@ -43,3 +43,7 @@ class ApiError(Exception):
     def undecided(self) -> bool:
         """Whether a change may have been made all the same."""
         return self.doubted or self.code in ("unavailable", "internal")
+
+
+class LaneBusyError(ApiError):
+    """The request got no turn in its lane. It is answered with `Retry-After`."""

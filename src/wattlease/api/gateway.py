@@ -10,7 +10,7 @@ from aiohttp import web
 
 from wattlease.api.calls import StallWatch, call_of
 from wattlease.api.connections import Connections
-from wattlease.api.errors import ApiError
+from wattlease.api.errors import ApiError, LaneBusyError
 from wattlease.api.limits import MAX_CONNECTIONS, Line, RateLimit
 from wattlease.api.routes import ROUTE_OF, Route
 from wattlease.model.access import UNKNOWN_TOKEN, Identity
@@ -185,7 +185,7 @@ def bearer(http: web.Request) -> str:
 
 def answered(outcome: Value | Problem) -> Value:
     if isinstance(outcome, Problem):
-        raise ApiError(outcome.code, outcome.message)
+        raise (LaneBusyError if outcome.busy else ApiError)(outcome.code, outcome.message)
     return outcome
 
 

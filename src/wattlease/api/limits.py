@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
-from wattlease.api.errors import ApiError
+from wattlease.api.errors import ApiError, LaneBusyError
 from wattlease.model import api
 from wattlease.model.lanes import Lane
 from wattlease.model.site import Site
@@ -148,7 +148,7 @@ class Line:
         except TimeoutError:
             await self._exit.enter()
             message = f"this token has more {self._lane} requests than the leader has time for"
-            raise ApiError("unavailable", message) from None
+            raise LaneBusyError("unavailable", message) from None
 
 
 class GuessLimiter:

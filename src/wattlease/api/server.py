@@ -15,7 +15,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from wattlease.api import enrolment, openapi, page
-from wattlease.api.errors import HTTP_STATUS, ApiError, Error
+from wattlease.api.errors import HTTP_STATUS, ApiError, Error, LaneBusyError
 from wattlease.api.gateway import CALLER, CONFIRMED, GATEWAY, ControllerPort, Gateway, HealthPort
 from wattlease.api.limits import (
     LIMITS,
@@ -142,7 +142,7 @@ def _render(http: web.Request, error: Exception) -> web.Response:
             response = _json(Error("internal", "the controller failed: see its log"), 500)
     if response.status == 401:
         response.headers["WWW-Authenticate"] = "Bearer"
-    if response.status == 429:
+    if response.status == 429 or isinstance(error, LaneBusyError):
         response.headers["Retry-After"] = "1"
     return response
 

@@ -31,6 +31,10 @@ APART: dict[Line, Budget] = {"booking": Budget(0.30, 3.0), "offer": Budget(0.10,
 """Events that are not due soon, and offers. Each can cost as much as a round. In their lanes' own
 lines they would use up the time of urgent events, and of status."""
 
+LONGEST_REST_S = 3.0
+"""However long a step took, its lane opens again this soon after it. Paid for in full, one preview
+of 0.3 s would shut out the next for longer than the commands and the page keep trying."""
+
 JUDGED: tuple[Line, ...] = "event", "booking", "change", "preview"
 GIVE_WAY_S = 0.1
 """The other lanes wait up to this long for an event that servers are confirming."""
@@ -62,7 +66,8 @@ class _Queue:
 
     def charge(self, cost_s: float, now: LeaseTime) -> None:
         share, window_s = self._budget
-        self.open_at = max(self.open_at, now - window_s) + cost_s / share
+        paid_at = max(self.open_at, now - window_s) + cost_s / share
+        self.open_at = min(paid_at, max(self.open_at, now + cost_s + LONGEST_REST_S))
 
     def take(self) -> list[int]:
         actor = next(iter(self.callers))

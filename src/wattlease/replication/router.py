@@ -248,5 +248,5 @@ class RequestRouter:
 
 
 def _busy(waiting: _Waiting) -> Problem:
-    lane = waiting.handling.lane
-    return Problem("unavailable", f"the leader has more {lane} requests than it has time for")
+    why = f"the leader has more {waiting.handling.lane} requests than it has time for"
+    return Problem("unavailable", why, busy=True)

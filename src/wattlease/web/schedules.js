@@ -1,5 +1,5 @@
 // The list of schedules, and the form that books or replaces one from a file.
-import { Feed, download, get, post, upload } from "./api.js";
+import { Feed, download, get, lookUp, post, upload } from "./api.js";
 import { byId, cell, chip, element, emptyRow, fill, linkButton, named, row } from "./dom.js";
 import { setOutcome, setText } from "./dom.js";
 import { FieldError, LOCAL_ZONE, freshId, readId } from "./fields.js";
@@ -116,7 +116,7 @@ export class SchedulePanel {
     if (!file) throw new FieldError(input, "is missing");
     const bytes = await file.arrayBuffer().catch(() => Promise.reject(new FieldError(input, "has changed: choose it again")));
     const intervals = await upload(`/page/intervals?${new URLSearchParams({ name: file.name, zone: zone.value })}`, bytes);
-    const known = id && (await get(path(id)).catch((error) => (error.code === "not_found" ? null : Promise.reject(error))));
+    const known = id && (await lookUp(path(id)).catch((error) => (error.code === "not_found" ? null : Promise.reject(error))));
     const request = { id: id || freshId(), intervals, revision: known ? known.revision + 1 : 0, hall: hall.value || null, programme: readId(programme) || null };
     if (!known || known.state === "refused") return request;
     if (request.hall && request.hall !== known.hall) throw new FieldError(hall, `must stay ${scopeName(known.hall)}: to move a schedule, cancel it`);

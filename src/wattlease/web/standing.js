@@ -1,5 +1,5 @@
 // The standing limits: their list, with reports and cancelling, and sending a limit by hand.
-import { download, get, post } from "./api.js";
+import { download, lookUp, post } from "./api.js";
 import { ask } from "./booking.js";
 import { byId, cell, chip, element, emptyRow, linkButton, named, row, setOptions, setOutcome, update } from "./dom.js";
 import { explain, readNumber } from "./fields.js";
@@ -118,7 +118,7 @@ export class StandingPanel {
       const title = limit.limit_mw === null ? `Lift the limit of ${quoted(id)}?` : `Limit ${quoted(id)} to ${power(limit.limit_mw)}?`;
       ask({ title, effect: "It stands until the next limit, from any sender.", yes: "Send it" }, () =>
         this.#change(id, async () => {
-          const { latest, turn = null } = await get(pathOf(id));
+          const { latest, turn = null } = await lookUp(pathOf(id));
           // A turn leaves the sender its next number. None can be sent during an upgrade.
           const rank = turn === null ? { number: (latest?.number ?? 0) + 1 } : { number: latest?.number ?? -1, turn: turn + 1 };
           return receiptOutcome(await post(`${pathOf(id)}/limit`, { ...rank, ...limit }));

@@ -1,5 +1,5 @@
 // Where one event's time went. It opens from the event's row, and follows the event while it is open.
-import { get } from "./api.js";
+import { lookUp } from "./api.js";
 import { byId, cell, element, fill, linkButton, named, row, setText } from "./dom.js";
 
 const AGAIN_MS = 1000;
@@ -26,7 +26,7 @@ function show(told) {
 
 async function follow(mine) {
   while (asked === mine && byId("timeline").open) {
-    const told = await get(`/page/timeline?${new URLSearchParams(mine)}`).catch((error) => ({ summary: `No timeline: ${error.message}` }));
+    const told = await lookUp(`/page/timeline?${new URLSearchParams(mine)}`).catch((error) => ({ summary: `No timeline: ${error.message}` }));
     if (asked === mine) show(told);
     await new Promise((resolve) => setTimeout(resolve, AGAIN_MS));
   }
