@@ -97,3 +97,10 @@ def test_and_for_2_s_though_jobs_arrive_meanwhile():
     fleet.wait(1.95)
     fleet.cut(1)
     fleet.accepted(drop_mw=drop_mw)
+
+
+def test_an_offers_table_has_each_site_and_adds_up():
+    offer = LiveFleet().ask(api.GetOffer())
+    for firm in offer.firm:
+        assert firm.firm_mw + sum(x.mw for x in firm.limits) == pytest.approx(offer.baseline_mw)
+        assert [x.cause for x in firm.limits].count("site") == 3

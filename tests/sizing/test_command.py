@@ -126,3 +126,15 @@ def test_what_cannot_be_planned_is_refused_with_the_cause(tmp_path, options, fil
 def test_days_and_hours_may_run_past_the_end_of_the_week():
     events = ContractEvents(days="Sunday to Mon", hours="23:00 - 01:00, 7-8")
     assert events.hours_of_week() == {151, 167, 0, 7, 23, 24}
+
+
+def test_a_figure_of_nothing_comes_with_its_cause(tmp_path):
+    def notes(jobs):
+        plan = planned(tmp_path, *NOON, jobs=jobs)
+        return [note for note in plan["notes"] if note.startswith("Nothing was firm within 30 s")]
+
+    assert notes(office_hours()) == []
+    [note] = notes(on_each_server("light,never", header="workload,pause"))
+    assert "at 2 of the 2 moments" in note and "jobs that allow only caps" in note
+    [note] = notes("start,end,servers\n2026-10-01 00:00,2026-10-02 00:00,1\n")
+    assert "no job is running" in note

@@ -42,7 +42,8 @@ class Forecaster:
         agenda = once_measured(controlled)
         admission = events.admission(event, limit, agenda)
         as_it_stands = events.admission(event, limit, controlled)
-        feasible_w, reason, _ = WouldBeFirm.of(as_it_stands, admission)
+        firm = WouldBeFirm.of(as_it_stands, admission).firm
+        feasible_w, reason = firm.drop_w, firm.explained
         accepted = not snapshot.unmetered(limit.scope)
         accepted = accepted and admission.accepts()
         megawatts = event.baseline_w / 1e6, limit.target_w / 1e6, feasible_w / 1e6

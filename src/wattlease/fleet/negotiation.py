@@ -13,8 +13,8 @@ what that request would find: the sites that it would be for, their fresh quotes
 Any one site may be lost before then, so an offer leaves out the site that gives the most.
 """
 
-from collections.abc import Container
-from dataclasses import dataclass
+from collections.abc import Container, Mapping
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
@@ -56,6 +56,8 @@ class Impasse:
     least_w: float | None
     """The lowest target that is on offer, if there is still time for any."""
     why: str
+    floors_w: Mapping[str, float] = field(default_factory=dict)
+    """By site. The rest of `least_w` is cover for the loss of one."""
 
 
 class ShareTalks:
@@ -136,8 +138,9 @@ class ShareTalks:
         if not bids:
             return Impasse(None, "every site has left the fleet")
         lowest_w, why = least_w(bids.values()), self._limited_by(bids, now)
+        floors_w = {site: bid.floor_w for site, bid in bids.items()}
         if any(it.name in silent or self._is_lost(it, now) for it in self._contacts()):
-            return Impasse(lowest_w, why)  # That is the one loss which the budget allows.
+            return Impasse(lowest_w, why, floors_w)  # That is the one loss that the budget allows.
         kept = {site: _as_held(hold) for site in bids if (hold := self._logged(site, now))}
         lost, offered_w = worst_loss(bids, kept, self.peak_w)
         if offered_w > lowest_w:
@@ -145,7 +148,7 @@ class ShareTalks:
                 f"{lost} may be cut off before an offer is taken, though the sites can now go down "
                 f"to {watts(lowest_w)}; {why}"
             )
-        return Impasse(max(offered_w, lowest_w), why)
+        return Impasse(max(offered_w, lowest_w), why, floors_w)
 
     def firm_bids(self, now: LeaseTime) -> dict[str, Bid]:
         """What a new request would find. The holds that were made here will be released by then."""

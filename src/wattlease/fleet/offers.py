@@ -1,6 +1,6 @@
 """A fleet's baseline, its standing offer, and previews of an event."""
 
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import datetime
 from functools import partial
 
@@ -18,6 +18,7 @@ from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError, Reply
 from wattlease.model.baselines import BaselineDoubt, together
+from wattlease.model.offer_limits import ENDED, SLACK, Hindered, Hindrance, closed, ranked
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import encode
 
@@ -44,6 +45,18 @@ def feasible_w(event: EventRecord, impasse: Impasse) -> float:
     return max(
         event.baseline_w * (1 - OFFER_SLACK) - (event.fallen_w or 0.0) - impasse.least_w, 0.0
     )
+
+
+def _hindered(event: EventRecord, impasse: Impasse) -> Iterator[Hindered]:
+    if impasse.least_w is None:
+        yield closed(impasse.why, event.baseline_w)
+        return
+    for site, floor_w in impasse.floors_w.items():
+        yield Hindrance("site", f"the floor of {site}", "see that site's own offer"), floor_w
+    cover = Hindrance("lost_site", "cover for the loss of one site", "add sites of a like size")
+    yield cover, impasse.least_w - sum(impasse.floors_w.values())
+    yield SLACK, event.baseline_w * OFFER_SLACK
+    yield ENDED, event.fallen_w or 0.0
 
 
 class FleetOffers:
@@ -186,7 +199,9 @@ class FleetOffers:
             impasse = Impasse(None, unsure) if unsure else talks.impasse(now, silent)
             offer.baseline_range_mw = views.range_mw(event.baseline_range_w)
             offer.baseline_mw = event.baseline_w / 1e6
-            offer.firm.append(views.Firm(deadline_s, feasible_w(event, impasse) / 1e6, impasse.why))
+            firm = views.Firm(deadline_s, feasible_w(event, impasse) / 1e6, impasse.why)
+            firm.limits = ranked(_hindered(event, impasse), event.baseline_w)
+            offer.firm.append(firm)
         return offer
 
     def _previewed(

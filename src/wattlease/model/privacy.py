@@ -34,6 +34,7 @@ FOR_THE_GRID = frozenset(
             "Risk.why",
             "doing",
         ),
+        *("OfferLimit.cause", "OfferLimit.what", "OfferLimit.remedy"),
         # The site's layout, above its servers.
         *(
             "site",

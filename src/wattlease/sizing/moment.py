@@ -31,6 +31,7 @@ from wattlease.control.servers.occupancy import SchedulerReport
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.model import leases
+from wattlease.model.offer_limits import ENDED, Hindrance
 from wattlease.sizing.replay import JobReplay
 
 NOW = 10_000.0
@@ -108,6 +109,10 @@ class PastMoment:
         drop_w = Admission(self._agenda, self._limit(deadline_s, hold_s)).offer().drop_w
         doubt_w = self._fading_w * (deadline_s <= self._reread_s)
         return max((1 - KEPT_BACK) * drop_w - doubt_w, 0.0)
+
+    def why_nothing(self, deadline_s: float, hold_s: float) -> Hindrance:
+        """For a moment whose `firm_w` is 0."""
+        return Admission(self._agenda, self._limit(deadline_s, hold_s)).offer().chief_cause or ENDED
 
     def lost_server_s(self, drop_w: float, deadline_s: float, hold_s: float) -> dict[str, float]:
         """By team: what one event would cost, from its shedding to the end of the ramp back."""

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from wattlease.config.contract_file import Contract
 from wattlease.control.arrays import Floats, Mask
 from wattlease.control.plan.planner import GOLDEN
 from wattlease.control.servers.inventory import Inventory
+from wattlease.model.offer_limits import Hindrance
 from wattlease.model.site import Site
 from wattlease.model.views import OFFER_DEADLINES_S
 from wattlease.sizing.job_history import JobHistory
@@ -83,6 +85,8 @@ class MomentFigures(NamedTuple):
     power_w: float
     firm_w: list[float]
     """For each of the study's deadlines."""
+    why_nothing: dict[float, Hindrance]
+    """By deadline, for those within which nothing was firm."""
     lost_server_s: dict[str, float]
     """By team, as is `servers`. Both are empty unless an event was planned at this moment."""
     servers: dict[str, int]
@@ -135,11 +139,13 @@ class Study:
     def _figures(self, moment: PastMoment, with_cost: bool) -> MomentFigures:
         events = self.events
         firm_w = {each_s: moment.firm_w(each_s, events.hold_s) for each_s in self.deadlines_s}
+        why = {x: moment.why_nothing(x, events.hold_s) for x, w in firm_w.items() if not w}
+        figures = MomentFigures(moment.power_w, [*firm_w.values()], why, {}, {})
         if not with_cost:
-            return MomentFigures(moment.power_w, [*firm_w.values()], {}, {})
+            return figures
         drop_w = min(firm_w[events.deadline_s], events.drop_w or np.inf)
         lost_s = moment.lost_server_s(drop_w, events.deadline_s, events.hold_s)
-        return MomentFigures(moment.power_w, [*firm_w.values()], lost_s, moment.servers_by_team())
+        return figures._replace(lost_server_s=lost_s, servers=moment.servers_by_team())
 
     def plan(
         self,
@@ -192,6 +198,7 @@ class Study:
         contract, events = self.contract, self.events
         firm_w = np.array([each.firm_w for each in figures])
         owed_w = firm_w[sold, self.deadlines_s.index(events.deadline_s)]
+        firm = self._firm(firm_w[sold])
         return SalesPlan(
             site=self.site.name,
             contract=contract.name,
@@ -203,11 +210,14 @@ class Study:
             jobs=len(history.start_s),
             moments=len(figures),
             moments_in_contract=int(sold.sum()),
-            firm=self._firm(firm_w[sold]),
+            firm=firm,
             met_share=float((owed_w >= events.drop_w).mean()) if events.drop_w else None,
             hours=list(self._week(hours, np.array([x.power_w for x in figures]), firm_w)),
             teams=self._teams(figures, costed),
-            notes=list(self._notes(history, len(set(hours.tolist())))),
+            notes=[
+                *self._notes(history, len(set(hours.tolist()))),
+                *self._zeros(list(compress(figures, sold)), firm),
+            ],
         )
 
     def _week(self, hours: Floats, power_w: Floats, firm_w: Floats) -> Iterator[WeekHour]:
@@ -244,6 +254,17 @@ class Study:
             yield f"No workload is declared for {kind!r} servers, so they count as idle."
         if hours_reached < 24 * 7:
             yield f"The history reaches only {hours_reached} of the week's 168 hours."
+
+    def _zeros(self, sold: list[MomentFigures], firm: list[FirmDrop]) -> Iterator[str]:
+        """The commonest cause of each figure that is 0."""
+        for deadline_s in (each.deadline_s for each in firm if not each.at_99_mw):
+            causes = Counter(filter(None, (each.why_nothing.get(deadline_s) for each in sold)))
+            [(chief, _)] = causes.most_common(1)
+            yield (
+                f"Nothing was firm within {deadline_s:g} s at {causes.total():,} of the "
+                f"{len(sold):,} moments. The chief cause was {chief.what}. "
+                f"For more, {chief.remedy}."
+            )
 
     def _local(self, moment_s: float) -> datetime:
         return datetime.fromtimestamp(moment_s, self.contract.zone)

@@ -1,5 +1,6 @@
 // The offer, and the cluster's own machines.
 import { byId, cell, chip, element, fill, numberCell, row, setText } from "./dom.js";
+import { showLimits } from "./offer_limits.js";
 import { scopeName } from "./terms.js";
 import { count, duration, percent, power } from "./units.js";
 
@@ -17,8 +18,7 @@ export function showOffer({ hall, firm, baseline_mw }) {
       return row(element("th", "", duration(deadline_s)), numberCell(amount), numberCell(limit), share);
     }),
   );
-  const limits = firm.map((it) => `Within ${duration(it.deadline_s)}: ${it.limited_by}`);
-  fill(byId("offer-limits"), limits, () => limits.map((limit) => element("p", "", limit)));
+  showLimits("offer-limits", firm);
 }
 
 const group = (title, note, chips) =>

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from wattlease.model.presets import Preset
 from wattlease_lab.checks.findings import Finding
-from wattlease_lab.checks.firings import Firing, firings
+from wattlease_lab.checks.firings import Firing, booked, firings
 from wattlease_lab.checks.reserves import LEAST_SCORE, ReserveFigures, measure
 from wattlease_lab.record import DrillRecord, MeterTrace
 
@@ -30,7 +30,8 @@ def rule_results(record: DrillRecord, preset: Preset, findings: list[Finding]) -
         return [RuleResult("the reserve is accepted", f"no answer{why}", False)]
     figures, fired = measured[-1], firings(record)
     if not fired:
-        offer = f"refused; {figures.feasible_mw or 0:.4g} MW is feasible"
+        _, answer = list(booked(record))[-1]
+        offer = f"refused; {figures.feasible_mw or 0:.4g} MW is feasible: {answer.reason}"
         return [RuleResult("the reserve is accepted", offer, False)]
     others = [each.message for each in findings if each.rule != "response"]
     return [

@@ -155,6 +155,13 @@ def test_a_rehearsal_that_never_reached_its_booking_says_why():
     assert stopped.message in result.measured and not result.passed
 
 
+def test_a_rehearsal_whose_reserve_is_refused_says_why():
+    run = Reserved()
+    run.lines[-1] = ReserveAnswer(5.1, "r", "refused", 0.0, "no job is running")
+    [result] = rule_results(run.record(), PRESETS["nordic-ffr-49.7"], [])
+    assert result.measured == "refused; 0 MW is feasible: no job is running"
+
+
 @pytest.mark.parametrize(("again_mw", "rules"), [(0, {"response"}), (2.04, set())])
 def test_a_second_fall_must_fire_it_again(again_mw, rules):
     falls = [(19, 50), (21, 49.4), (22, 50), (59, 50), (61, 49.4), (62, 50)]

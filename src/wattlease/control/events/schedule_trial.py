@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
 from wattlease.control.power import gate
-from wattlease.control.power.admission import Admission, FirmOffer, least_offer
+from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.firm_offers import FirmOffer, least_offer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
 from wattlease.ledger.entries import EventAmended, ScheduleAnswered
@@ -95,7 +96,7 @@ class ScheduleTrial:
             baseline_mw=event.baseline_w / 1e6,
             feasible_mw=max(drop_w, 0.0) / 1e6,
             feasible_limit_mw=floor_w / 1e6 if firm.drop_w else None,
-            reason=None if fits else firm.limited_by,
+            reason=None if fits else firm.explained,
             since=self._effective if asked.start < self._effective else None,
         )
 

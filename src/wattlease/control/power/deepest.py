@@ -63,6 +63,14 @@ class DeepestTerms(ServerTerms):
         """Jobs that have yet to start have shown nothing, so each counts as declared."""
         return self.level_w
 
+    def settled_w(self) -> Floats:
+        """With all the time that its order needs, if that does not fail."""
+        ordered_w = self._load.draws.occupied_w(self._descent.outset.to_w, self._load.busy)
+        return np.minimum(ordered_w, self.level_w)
+
+    def unheld_w(self) -> Floats:
+        return self._descent.outset.level_w
+
     def swing_w(self) -> Floats:
         """Any server may be one that is cut off, so a cap narrows a swing only as a lapse would."""
         draws, descent, peak_w = self._load.draws, self._descent, self.view.inventory.peak_w

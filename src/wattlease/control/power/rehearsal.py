@@ -7,6 +7,7 @@ import numpy as np
 
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.firm_offers import FirmOffer
 from wattlease.control.servers.draw_models import declared_swing, dips, floors_w
 from wattlease.control.servers.inventory import Inventory
 from wattlease.model.leases import NO_THROTTLE
@@ -14,18 +15,17 @@ from wattlease.model.spoken import watts
 
 
 class WouldBeFirm(NamedTuple):
-    drop_w: float
-    limited_by: str
+    firm: FirmOffer
     unmeasured_w: float
     """The part of the drop that rests on caps and throttles that have yet to be measured."""
 
     @classmethod
     def of(cls, as_it_stands: Admission, once_measured: Admission) -> "WouldBeFirm":
-        drop_w, limited_by = once_measured.offer()
-        if (unmeasured_w := drop_w - as_it_stands.offer().drop_w) < 1:
-            return cls(drop_w, limited_by, 0.0)
+        firm = once_measured.offer()
+        if (unmeasured_w := firm.drop_w - as_it_stands.offer().drop_w) < 1:
+            return cls(firm, 0.0)
         caveat = f"{watts(unmeasured_w)} of this drop rests on caps and throttles not yet measured"
-        return cls(drop_w, f"{limited_by}; {caveat}", unmeasured_w)
+        return cls(firm._replace(limited_by=f"{firm.limited_by}; {caveat}"), unmeasured_w)
 
 
 def has_shadow(inventory: Inventory, scope: int) -> bool:

@@ -12,7 +12,8 @@ from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.leaderless import NoLeases
 from wattlease.control.leader import Leader
 from wattlease.control.plan.planner import Planner
-from wattlease.control.power.admission import Admission, least_offer
+from wattlease.control.power.admission import Admission
+from wattlease.control.power.firm_offers import least_offer
 from wattlease.control.power.floor_cache import most_w
 from wattlease.control.ramp_limit import fall_pace_w_per_s, has_minute_limit
 from wattlease.control.scopes import WHOLE_SITE
@@ -117,7 +118,7 @@ class Outlooks:
         if not limits or limits[0].due <= now:
             return self.nothing("the deadline has passed")
         admissions = [Admission(each, limits[0]) for each in leader.agendas.for_offer(view)]
-        drop_w, limited_by = least_offer(each.offer() for each in admissions)
+        drop_w, limited_by, *_ = least_offer(each.offer() for each in admissions)
         slack_w = float(admissions[0].slack_w) if drop_w else 0.0
         # A hold goes on top of what the site's buyers are owed. An urgent one comes a little later.
         since, until = unpadded(event)
