@@ -10,7 +10,6 @@ from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import READING, ServerReadings
 from wattlease.control.servers.switches import SwitchStates
-from wattlease.model import leases
 from wattlease.model.timing import LeaseTime
 
 
@@ -126,14 +125,15 @@ class ServerTable:
         self.rise_cap_w[over] = self.raise_from[over] = 0
 
     def withdraw_unclaimed_raises(self, now: LeaseTime) -> None:
+        """The order stays as it is, but can no longer raise, so an answer to it tells the level.
+
+        It lowers nothing: a server whose answer is only late had room to rise, and keeps its speed.
+        """
         rising, patience_s = np.flatnonzero(self.rise_cap_w > 0), self._timing.reach_s
         late = rising[
             (self.raise_from[rising] != 0) & (self.raise_until[rising] + patience_s < now)
         ]
-        if len(late):
-            seen = self.readings.of(late)
-            cap_w = np.minimum(self.cap_w[late], seen["cap_w"])
-            self.order(late, cap_w, seen["flags"] & leases.RUN != 0, now)
+        self.order(late, self.cap_w[late], self.run[late], now)
 
     def order(
         self, servers: Ints, cap_w: Floats, run: Mask, now: LeaseTime, urgent: bool = True
