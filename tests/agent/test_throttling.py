@@ -206,6 +206,25 @@ def test_what_the_meter_made_it_take_is_not_given_back_beside_a_raise():
     assert draw_w(bench) == WANT_W
 
 
+@pytest.mark.parametrize("untouched", [0.0, 0.1])
+def test_a_throttle_that_is_tighter_than_it_needs_is_reported_so_that_the_leader_can_raise_it(
+    untouched,
+):
+    bench = LeverBench()
+    bench.machine.untouched = 0.2
+    bench.order(310)
+    bench.hold(90)
+    tight, version = bench.machine.share, bench.report.version
+    assert bench.report.cap_w == 310 and tight < 0.5
+    bench.machine.untouched = untouched
+    bench.hold(40)
+    assert bench.machine.share == tight and bench.report.version != version
+    assert bench.report.cap_w == approx(draw_w(bench), abs=1.5) and draw_w(bench) < 290
+    bench.order(310, rise=True)
+    bench.hold(60)
+    assert (bench.report.cap_w, draw_w(bench)) == (310, approx(310, rel=RATED.meter_tolerance))
+
+
 def test_the_meter_of_a_shared_server_is_not_held_against_its_throttle():
     bench = LeverBench()
     bench.machine.rank.shared, bench.machine.untouched = True, 0.8

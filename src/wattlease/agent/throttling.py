@@ -17,6 +17,9 @@ TAKEN = 0.5
 GIVES_UP_AFTER, GIVES_UP_FOR_S = 4, 600.0
 """After so many failed checks in a row, the server says for this long that it has no throttle."""
 REASSERT_S = 30.0
+NEEDLESS_AFTER = 12
+"""After so many checks under its level, what the meter made it take is no longer needed. They last
+30 s by default, which is longer than a job's swing."""
 STEP_S = lever.SLOPE_S / lever.SLOPE_STEPS
 LATE_DIP_S = 3.0
 LATE_SLOPE_S = 0.3
@@ -41,6 +44,7 @@ class Throttler:
         "_kind",
         "_least",
         "_lifts_at",
+        "_low_readings_w",
         "_over_level",
         "_pace",
         "_ratings",
@@ -70,6 +74,8 @@ class Throttler:
         """The most that the server can draw with no throttle, until its cap has bitten."""
         self._failures = self._traits = 0
         self._over_level = self._shared = False
+        self._low_readings_w: tuple[float, ...] = ()
+        """Those in a row that were well under its level, since it tightened its own throttle."""
         self._dip_shows = False
         """A dip is over, but the meter has yet to show that."""
         self.timer = ThrottleTimer()
@@ -156,12 +162,13 @@ class Throttler:
         self._goal = self._share_of(self.level_w) * (kept if self.level_w else 1.0)
         self._pace = (self._goal - self._asked) / lever.SLOPE_S
         self._stepped_at, self._slope_ends_at = now - STEP_S, now + lever.SLOPE_S + LATE_SLOPE_S
-        self._check_at, self._repeat_at, self._failures = inf, inf, 0
+        self._check_at, self._repeat_at, self._failures, self._low_readings_w = inf, inf, 0, ()
         self.timer.give_up()
         self._step(now)
 
     def tick(self, draw_w: float, now: LeaseTime) -> bool:
-        """`draw_w` is a fresh reading, or 0. Returns whether a slope was given up part way."""
+        """`draw_w` is a fresh reading, or 0. Returns whether its level has changed."""
+        was_w = self.level_w
         if now > self._slope_ends_at > -inf:
             level_w = lever.floor_w(self._kind, max(self._asked, self._least))
             self._head_for(level_w, self._asked, now)
@@ -171,12 +178,13 @@ class Throttler:
         if now >= self._check_at:
             self._dip_shows = False
             self._check(draw_w, now)
+            self._own_up(draw_w)
         if self._asked < self._goal:
             self._step(now)
         if now >= self._repeat_at:
             self._repeat_at = now + REASSERT_S if self.level_w else inf
             self._command(self._asked)
-        return False
+        return self.level_w != was_w
 
     def shows_the_cap(self, draw_w: float) -> bool:
         """Whether a reading this low shows that the cap works. A throttle hides one that fails."""
@@ -223,6 +231,7 @@ class Throttler:
             self._goal = share
         self._stepped_at, self._slope_ends_at = now + lever.DIP_HOLD_S, -inf
         self._failures, self._over_level, self._lifts_at = 0, False, inf
+        self._low_readings_w = ()
         self._command(share)
         if share >= 1:  # Nothing checks a lift, and the next job may allow no throttle.
             self._command(share)
@@ -277,6 +286,18 @@ class Throttler:
             wanted = (self.level_w - kind.idle_w) / (draw_w - kind.idle_w)
             self._goal, self._over_level = max(self._goal * wanted, self._least), False
             self._command(self._goal)
+
+    def _own_up(self, draw_w: float) -> None:
+        """Report the lower level to which it has needlessly throttled itself.
+
+        To loosen would be a rise that nobody has room for. This way, the leader orders that rise.
+        """
+        tightened = self._goal < 0.99 * self._share_of(self.level_w)
+        low = tightened and 0 < draw_w * (1 + self._ratings.meter_tolerance) < self.level_w
+        self._low_readings_w = (*self._low_readings_w, draw_w) if low else ()
+        if len(self._low_readings_w) >= NEEDLESS_AFTER:
+            share = max(self._goal, self._share_of(max(self._low_readings_w)))
+            self.level_w, self._low_readings_w = lever.floor_w(self._kind, share), ()
 
     def _command(self, share: float) -> None:
         self._asked = share
