@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -12,9 +13,11 @@ from tests.lab.backends.simulated.sites import GPU, WORK, accepted, offer, play,
 from wattlease.agent.throttle_timer import EARLY_POLL_S, ThrottleTimer
 from wattlease.cli.throttle_text import throttle_summary
 from wattlease.control.metering import throttle_probes
+from wattlease.control.metering.throttle_speeds import LEAST_SAMPLES
 from wattlease.control.metering.tries import PROMPT_TRIES
 from wattlease.model import api, views
 from wattlease.model.jobs import JobSpec
+from wattlease_lab.backends.local.sandbox import small_scenario
 from wattlease_lab.backends.simulated.plan import SimPlan
 from wattlease_lab.backends.simulated.run import Run
 from wattlease_lab.plant import board
@@ -259,9 +262,28 @@ def test_a_type_is_timed_though_one_server_of_every_probe_tells_nothing(monkeypa
 
     def all_but_each_sixth(timer, *terms):
         begun.append(timer)
-        if len(begun) % 6:
+        if len(begun) % 6 != 1:
             begin(timer, *terms)
 
     monkeypatch.setattr(ThrottleTimer, "begin", all_but_each_sixth)
     [view] = throttles(started(70, pause="freeze"))
-    assert (view.lag_s, view.left) == (0, 0)
+    assert (view.lag_s, view.left) == (0, 0) and len(begun) <= throttle_probes.MOST_SERVERS
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_every_server_of_a_probe_times_its_throttle(seed):
+    """Some are raised from the timing of their caps just as it begins, and others have saved."""
+    small = small_scenario()
+    physics = replace(small.physics, cap_fail_rate=0, cap_stuck_share=0)
+    layout = replace(small.site, ramp_mw_per_s=0.1)
+    run = Run(
+        SimPlan(replace(small, seed=seed, site=layout, physics=physics, jobs=small.jobs[:-1]))
+    )
+    probed, told = set(), set()
+    for _ in range(80):
+        run.world.run_for(0.5)
+        if controller := run.cluster.leader():
+            probed |= set(np.flatnonzero(throttled(run.cluster)))
+            readings = controller.core.leader.server_table.readings
+            told |= set(np.flatnonzero((readings["throttle_s"] >= 0) & (readings["term"] > 0)))
+    assert probed == told and len(told) >= LEAST_SAMPLES

@@ -14,6 +14,7 @@ from wattlease.control.ramp.desk import RampDesk
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.turns import JobTurns
 from wattlease.model.timing import LeaseTime
 
@@ -29,6 +30,7 @@ class Probes:
     def __init__(
         self,
         allocations: Allocations,
+        server_table: ServerTable,
         commitments: Commitments,
         history: History,
         ramp: RampDesk,
@@ -41,7 +43,7 @@ class Probes:
         self._draws = DrawTurns(allocations.inventory.count)
         self._runs = RunTurns(allocations, ramp)
         self.caps = CapProber(allocations, decisions)
-        self.throttles = ThrottleProber(allocations, decisions)
+        self.throttles = ThrottleProber(allocations, server_table, decisions)
         self._seen_token = 0
         """Later instances have been placed since the last round."""
         self._placed_at = LONG_AGO

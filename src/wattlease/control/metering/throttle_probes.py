@@ -8,6 +8,7 @@ from wattlease.control.metering.throttle_speeds import LEAST_SAMPLES, ThrottleSp
 from wattlease.control.metering.tries import Tries
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model import leases
 from wattlease.model.leases import Phase
@@ -15,24 +16,23 @@ from wattlease.model.lever import TIMED_SHARE, is_worth_timing
 
 LONGEST_S = 9.0
 """An agent has a result by then, unless it has given up."""
-STRAGGLERS_S = 2.0
-"""A last try waits this long after its first result, as an agent tells its own for only 5 s."""
 AGAIN_S = 1800.0
 """A whole type can lose its throttle at once, as by a driver's update, so it is used this often."""
 MOST_SERVERS = 8
 
 
 class ThrottleProber:
-    def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
+    def __init__(self, allocations: Allocations, orders: ServerTable, decisions: Decisions) -> None:
         self._inventory = inventory = allocations.inventory
+        self._orders = orders
         self.speeds = ThrottleSpeeds(allocations, decisions)
         self.throttled: Mask = np.zeros(inventory.count, bool)
         """The servers to hold at their floors now, whatever the plan says."""
         self._until = LONG_AGO
         self._tries = Tries(len(inventory.site.server_types))
         self._due = False
-        self._cap_w, self._ordered_at = inventory.peak_w, np.full(inventory.count, LONG_AGO)
-        """Each server's order, and since when. Both are followed only while a probe is wanted."""
+        self._cap_w, self._stirred_at = inventory.peak_w, np.full(inventory.count, LONG_AGO)
+        """Each server's order, and when its draw was last moved. Only a wanted probe looks."""
 
     @property
     def busy(self) -> bool:
@@ -43,14 +43,12 @@ class ThrottleProber:
     ) -> None:
         """As `CapProber.tick`. It `waits` while caps are being timed."""
         types, self._due = self._inventory.type, False
-        told = (view.envelope.server_table.readings["throttle_s"] >= 0) | ~view.controlled
+        told = self.speeds.hear(view, self.throttled) | ~view.controlled
         count = len(self.speeds.timed_at)
         over = np.bincount(types[self.throttled], minlength=count) > 0
-        if (self.throttled & told & ~self._tries.allowed(view.now)[types]).any():
-            self._until = min(self._until, view.now + STRAGGLERS_S)
         if free and view.now < self._until:
             over &= np.bincount(types[self.throttled & ~told], minlength=count) == 0
-        self.speeds.watch(view, self.throttled, over)
+        self.speeds.conclude(over, view.now)
         if over.any():
             self.throttled = self.throttled & ~over[types]
         if free and not self.throttled.any():
@@ -70,10 +68,7 @@ class ThrottleProber:
         telling &= view.flags & leases.NO_THROTTLE == 0
         telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
         ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
-        # An agent times nothing until its last cap has settled, even one that took no power.
-        self._ordered_at[view.cap_w != self._cap_w], self._cap_w = now, view.cap_w
-        rested_s = view.ratings.cap_check_s + view.inventory.site.timing.raise_s
-        ready &= self._ordered_at < now - rested_s
+        ready &= self._rested(view)
         ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
         ready &= view.envelope.server_table.readings["throttle_s"] < 0
         # A gang runs at its slowest server's pace, so all of it may dip.
@@ -101,3 +96,13 @@ class ThrottleProber:
                 taken_w += float(falls_w[rows].sum())
                 self._tries.note(kind, now)
         self._until = now + LONGEST_S
+
+    def _rested(self, view: SiteSnapshot) -> Mask:
+        """An agent times nothing until its last cap has settled, and its job's last save."""
+        stirred = (view.cap_w != self._cap_w) | (view.phase != Phase.RUNNING.value)
+        # This round's own orders are not in its view.
+        stirred |= self._orders.sequence != view.envelope.server_table.sequence
+        stirred[view.envelope.copying] = True
+        self._stirred_at[stirred], self._cap_w = view.now, view.cap_w
+        rested_s = view.ratings.cap_check_s + view.inventory.site.timing.raise_s
+        return self._stirred_at < view.now - rested_s

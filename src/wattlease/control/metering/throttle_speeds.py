@@ -14,6 +14,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import ThrottlesTimed
 from wattlease.ledger.speeds import ThrottleSpeed
+from wattlease.model.timing import LeaseTime
 
 LEAST_SAMPLES = 6
 OUTLIERS = 0.03
@@ -24,8 +25,6 @@ NOISE, LAG_NOISE_S = 0.015, 0.04
 MOST_LEFT = 0.4
 """A throttle that leaves more is not used, since agents would report it as failed."""
 
-_RESULT = "throttle_s", "throttle_left"
-
 
 class ThrottleSpeeds:
     def __init__(self, allocations: Allocations, decisions: Decisions) -> None:
@@ -35,6 +34,9 @@ class ThrottleSpeeds:
         self._found = dict(self._ledger.state.throttles)
         self.timed_at = np.full(len(self._names), LONG_AGO)
         """By type: when this leader last had enough samples."""
+        self._told: Mask = np.zeros(self._inventory.count, bool)
+        self._settle_s, self._left = np.zeros((2, self._inventory.count), np.float32)
+        """By server: whether it has a result that counts now, and that result."""
         self._rated = self._inventory
         self._rated_on: tuple[Inventory | None, dict[str, ThrottleSpeed]] = None, {}
 
@@ -48,17 +50,27 @@ class ThrottleSpeeds:
         found = (self._found.get(name) for name in self._names)
         return np.array([x is None or (x.samples < LEAST_SAMPLES and x.is_poor) for x in found])
 
-    def watch(self, view: SiteSnapshot, probed: Mask, over: Mask) -> None:
-        """`probed` has servers. `over` has the types whose probes will give no more samples."""
+    def hear(self, view: SiteSnapshot, probed: Mask) -> Mask:
+        """The servers that have a result. A probe keeps those that agents no longer tell."""
         readings = view.envelope.server_table.readings
         told = (readings["throttle_s"] >= 0) & view.responsive
         told &= probed | (view.allocations.unsliced_share == 0)
-        if len(at := np.flatnonzero(told)):
+        at = np.flatnonzero(told)
+        self._settle_s[at], self._left[at] = (
+            readings["throttle_s"][at],
+            readings["throttle_left"][at],
+        )
+        self._told = told | (self._told & probed)
+        return self._told
+
+    def conclude(self, over: Mask, now: LeaseTime) -> None:
+        """`over` has the types whose probes will give no more samples."""
+        if len(at := np.flatnonzero(self._told)):
             kinds = self._inventory.type[at]
             for kind in np.unique(kinds).tolist():
                 if len(its := at[kinds == kind]) >= LEAST_SAMPLES or over[kind]:
-                    self.timed_at[kind] = view.now
-                    self._conclude(kind, *(readings[x][its] for x in _RESULT))
+                    self.timed_at[kind] = now
+                    self._find(kind, self._settle_s[its], self._left[its])
         if self._found != self._ledger.state.throttles:
             self._decisions.decide(self, ThrottlesTimed(dict(self._found)))
 
@@ -70,7 +82,7 @@ class ThrottleSpeeds:
             self._rated_on = inventory, dict(logged)
         return self._rated
 
-    def _conclude(self, kind: int, settle_s: Floats, left: Floats) -> None:
+    def _find(self, kind: int, settle_s: Floats, left: Floats) -> None:
         count = len(left)
         kept = count - ceil(OUTLIERS * count) * (count >= 3)
         mean = float(np.sort(left)[:kept].mean())
