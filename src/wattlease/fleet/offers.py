@@ -88,9 +88,9 @@ class FleetOffers:
         """Why an event that has just been drafted cannot count a drop from its baseline."""
         if not event.request.drop_mw or event.baseline_range_w is None:
             return None
-        if (why := self._doubt(stakes, now).refusal(event.baseline_w)) is None:
+        if (why := self._doubt(stakes, now).objection(event.baseline_w)) is None:
             return None
-        unsure = (it for it in stakes if self._doubt([it], now).refusal(stakes[it].baseline_w))
+        unsure = (it for it in stakes if self._doubt([it], now).objection(stakes[it].baseline_w))
         return f"at {', '.join(unsure)}, {why}"
 
     def without_the_newly_unsure(
@@ -101,7 +101,7 @@ class FleetOffers:
         So an offer stands though a lost site comes back with a gap in its baseline.
         """
         unsure = {site for site in stakes if self._sites.contacts[site].is_newly_unsure(now)}
-        if self._doubt((it for it in stakes if it not in unsure), now).refusal(event.baseline_w):
+        if self._doubt((it for it in stakes if it not in unsure), now).objection(event.baseline_w):
             return None
         facts = {site: it for site in unsure if (it := self._sites.contacts[site].facts)}
         loads_w = {site: it.baseline_w - it.fallen_w for site, it in facts.items()}

@@ -1,6 +1,7 @@
 """How far a baseline may be from the truth, and when that is too far for a drop to count from it.
 
-A hall, a site and a fleet all go by this one rule. A fleet's doubt is the sum of its sites'.
+A hall or a site then counts the drop from the low end of the range. A fleet, whose doubt is the sum
+of its sites', refuses it.
 """
 
 from collections.abc import Iterable
@@ -32,8 +33,8 @@ class BaselineDoubt(Struct, frozen=True):
             return None
         return max(baseline_w - self.under_w, 0.0), baseline_w + self.over_w
 
-    def refusal(self, baseline_w: float) -> str | None:
-        """Why no drop can count from it. One that is too low only makes the site give more."""
+    def objection(self, baseline_w: float) -> str | None:
+        """Why no drop can count from that figure. One that is too low only makes it deeper."""
         if self.guessed_w > MOST_GUESSED * baseline_w:
             cause = "some of the last 10 s in which nothing held power down are not on record"
             remedy = "ask again, for a later start, once power has been free for 10 s"

@@ -1,10 +1,11 @@
-"""A baseline is measured. Seconds that nobody recorded are a range, and too many refuse a drop."""
+"""A baseline is measured. Seconds that nobody recorded are a range, and no drop counts on them."""
 
 import pytest
 
 from tests.control.live import LiveSite
 from tests.control.metering.test_baseline_range import assert_inside, true_mw
 from tests.control.power.test_booked_drops import restart_controllers
+from tests.lab.backends.simulated.sites import GPU
 from wattlease.control.metering.free_spans import FreeSpans
 from wattlease.control.metering.history import History, Second
 from wattlease.ledger.loads import FreeSpan
@@ -63,16 +64,16 @@ def test_a_restart_during_the_return_keeps_the_baseline_from_before_the_event():
     assert (second.result, second.baseline_range_mw) == ("accepted", None)
 
 
-def test_no_drop_is_offered_or_accepted_until_ten_seconds_are_on_record():
+def test_no_drop_counts_on_seconds_that_are_not_on_record():
     live = LiveSite()
     live.end_jobs(5)
     lose_all_memory(live)
     live.wait(5)
     truth_mw, refusal = true_mw(live), live.event("early", 10, drop_mw=0.005)
-    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
-    assert "not on record" in refusal.reason
+    assert refusal.result == "refused" and "not on record" in refusal.reason
     assert_inside(truth_mw, refusal)
-    assert {each.firm_mw for each in live.ask(api.GetOffer()).firm} == {0}
+    firm_mw = [refusal.feasible_mw, *(each.firm_mw for each in live.ask(api.GetOffer()).firm)]
+    assert max(firm_mw) <= refusal.baseline_range_mw[0] - 20 * GPU.off_w / 1e6
     live.wait(12)
     assert live.event("later", 10, drop_mw=0.005).result == "accepted"
 
@@ -100,5 +101,5 @@ def test_a_gap_since_the_last_reading_is_unrecorded_too():
     live = LiveSite()
     live.cluster.leader().core.leader.history.add = lambda *_: False
     live.wait(8)
-    refusal = live.event("stale", 10, drop_mw=0.005)
-    assert (refusal.result, refusal.feasible_mw) == ("refused", 0)
+    answer = live.event("stale", 10, drop_mw=0.005)
+    assert answer.fallen_mw >= (8 - UNWATCHED_S) / 10 * answer.baseline_mw

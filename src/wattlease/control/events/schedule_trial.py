@@ -78,12 +78,13 @@ class ScheduleTrial:
     def judge_next(self, snapshot: SiteSnapshot) -> None:
         place, event = self._unjudged.popleft()
         [limit], agendas = self._commitments.parts(event), self._events.agendas
-        if fault := self._fault(event, limit, snapshot):
+        if fault := self._fault(limit, snapshot):
             fits, firm = False, FirmOffer(0.0, fault)
         else:
             agenda, wary = agendas.current(snapshot), agendas.for_offer(snapshot)
             fits = self._admission(agenda, limit).accepts()
             firm = least_offer(self._admission(x, limit).offer() for x in wary)
+            firm = firm.also_limited_by(self._events.baselines.unproved_of(snapshot, event).why)
         floor_w = limit.baseline_w - firm.drop_w
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))
@@ -159,12 +160,12 @@ class ScheduleTrial:
     def _others(self) -> list[EventRecord]:
         return [event for event in self._commitments.events() if event.schedule != self.request.id]
 
-    def _fault(self, event: EventRecord, limit: Limit, snapshot: SiteSnapshot) -> str | None:
+    def _fault(self, limit: Limit, snapshot: SiteSnapshot) -> str | None:
         fault = snapshot.unpromisable(limit.scope, limit.start)
         just_elected = snapshot.now < self._events.server_table.since + LATE_S
         if just_elected and (fault or snapshot.scheduler_silent):
             raise ProblemError("unavailable", fault or "the scheduler's adapter has not reported")
-        return fault or self._events.baselines.refusal(snapshot, event)
+        return fault
 
     def _sort(self, place: int, snapshot: SiteSnapshot) -> _Draft | None:
         """Answer an interval that needs no judging, or else draft its event."""

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from math import sqrt
+from typing import NamedTuple
 
 from wattlease.control.arrays import NEVER
 from wattlease.control.limits import BASELINE_S
@@ -12,6 +13,7 @@ from wattlease.control.metering.history import History
 from wattlease.control.metering.racks import rack_baseline_w
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.floor_cache import most_w
+from wattlease.control.ramp_limit import has_minute_limit
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
@@ -24,6 +26,13 @@ STEADY = 0.003
 """Load that moves a baseline by less than this share leaves it within the 0.5% that is promised."""
 NOISE_READINGS = 1.5
 """The table wanders by less than this many times the noise of one reading of all its meters."""
+
+
+class Unproved(NamedTuple):
+    """The part of a baseline that no drop may count on."""
+
+    power_w: float = 0.0
+    why: str | None = None
 
 
 @dataclass(frozen=True)
@@ -77,15 +86,25 @@ class Baselines:
     ) -> tuple[float, float] | None:
         return self.doubt(snapshot, scope, before_s).range_w(baseline_w)
 
-    def refusal(self, snapshot: SiteSnapshot, event: EventRecord) -> str | None:
-        """Why a drafted event cannot count from its baseline.
+    def unproved(
+        self, snapshot: SiteSnapshot, scope: int, baseline_w: float, before_s: float = NEVER
+    ) -> Unproved:
+        """With too much in doubt, a drop counts from the low end of the range.
 
-        A limit needs none, and an amendment has the one that was accepted.
+        The site then most likely falls by more than was asked, which no minute's ramp allows.
         """
+        doubt = self.doubt(snapshot, scope, before_s)
+        if (why := doubt.objection(baseline_w)) is None:
+            return Unproved()
+        whole = has_minute_limit(snapshot.inventory.site)
+        return Unproved(baseline_w if whole else doubt.under_w, why)
+
+    def unproved_of(self, snapshot: SiteSnapshot, event: EventRecord) -> Unproved:
+        """A limit needs no baseline, and an amendment has the one that was accepted."""
         if event.revision or not event.request.drop_mw or event.baseline_range_w is None:
-            return None
+            return Unproved()
         scope = snapshot.inventory.scope_of(event.request)
-        return self.doubt(snapshot, scope, event.start.timestamp()).refusal(event.baseline_w)
+        return self.unproved(snapshot, scope, event.baseline_w, event.start.timestamp())
 
     def fallen_w(self, snapshot: SiteSnapshot, scope: int, at_s: float) -> float:
         """The load that has gone since its baseline was read, if an event lies in between."""

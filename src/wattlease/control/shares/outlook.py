@@ -86,7 +86,7 @@ class Outlooks:
             own_limit=self._own_limit(now),
             digest=digest,
             shares=None if digest == request.digest else shares,
-            sure=not doubt.refusal(baseline_w),
+            sure=not doubt.objection(baseline_w),
             doubt=doubt,
         )
 
