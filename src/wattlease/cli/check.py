@@ -63,6 +63,12 @@ def _fall_from_peak(site: "Site") -> "LeaderlessFall":
     return LeaderlessFall.of(site.over_safe_caps_w, site, site.ratings)
 
 
+def _fault_budget(site: "Site") -> str:
+    servers = f"any {site.fault_budget_share * 100:g}% of the servers ({site.silent_budget})"
+    hall = ", and those of any one hall" if site.fault_budget_hall else ""
+    return f"the leader, a relay, a store, {servers}{hall}"
+
+
 def _describe(site: "Site") -> None:
     counts = Counter((server.hall, server.type) for server in site.servers)
     rows = []
@@ -83,6 +89,7 @@ def _describe(site: "Site") -> None:
                 site.ramp_mw_per_min and f"{site.ramp_mw_per_min:g} MW/min, up or down",
             ),
             ("smoothing", "on" if site.smooth else None),
+            ("fault budget", _fault_budget(site)),
             (
                 "cut off",
                 f"a server is at its safe cap in {site.self_cap_s(site.ratings):g} s",

@@ -55,6 +55,8 @@ def scenario_like(site: Site, servers: int | None = None) -> Scenario:
         ramp_mw_per_s=site.ramp_mw_per_s * scale,
         storage_gb_per_s=site.storage_gb_per_s * scale,
         smooth=site.smooth,
+        fault_budget_share=site.fault_budget_share,
+        fault_budget_hall=site.fault_budget_hall,
         ramp_mw_per_min=site.ramp_mw_per_min and site.ramp_mw_per_min * scale,
     )
     jobs = tuple(job for kind in kinds.values() for job in _jobs(kind, workloads, layout.halls))

@@ -14,10 +14,10 @@ from typing import Generic, Protocol, TypeVar
 
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import METER_SIGMAS, swing_margin_w, swing_margins_w
-from wattlease.control.bounds.cover import cover_w, unspent
+from wattlease.control.bounds.cover import cover_w, halls_at_risk, unspent, whole_cover_w
 from wattlease.control.bounds.failed_caps import RiskSums, deviations_w
 from wattlease.control.bounds.sums import ScopeSums
-from wattlease.control.bounds.terms import Losses, ServerTerms
+from wattlease.control.bounds.terms import ServerTerms
 from wattlease.control.frozen import derived
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -36,9 +36,9 @@ class FaultBudget(Enum):
     AS_SEEN = auto()
     """No further server is cut off."""
     UNSPENT = auto()
-    """The worst servers are cut off, until with the silent ones they make 5%."""
+    """The worst servers are cut off, until with the silent ones they spend the budget."""
     WHOLE = auto()
-    """For a promise. The silent ones may come back, and the worst 5% be cut off instead.
+    """For a promise. The silent ones may come back, and the worst be cut off instead.
 
     Failed caps are covered in whole servers, since past a floor nothing can make up for one more.
     """
@@ -126,8 +126,14 @@ class Bound:
 
     @derived
     def cut_off_w(self) -> float:
-        losses = self._terms.losses
-        return 0.0 if losses is None else self._cover_w(losses, losses.mean_w)
+        return self._cover_w()
+
+    @property
+    def stated_budget_w(self) -> float:
+        """The part of a floor's `cut_off_w` that a site with the usual budget would not need."""
+        inventory = self._terms.view.inventory
+        is_larger = inventory.site.most_cut_off > inventory.few
+        return self.cut_off_w - self._cover_w(usual=True) if is_larger else 0.0
 
     @derived
     def failed_caps_w(self) -> float:
@@ -157,15 +163,16 @@ class Bound:
     def late_w(self) -> float:
         return 0.0 if self._site.late_w is None else self._site.late_w[self._scope]
 
-    def _cover_w(self, losses: Losses, each_w: Floats) -> float:
-        view, budget = self._terms.view, self._site.budget
-        if budget is FaultBudget.AS_SEEN:
+    def _cover_w(self, usual: bool = False) -> float:
+        view, budget, losses = self._terms.view, self._site.budget, self._terms.losses
+        if losses is None or budget is FaultBudget.AS_SEEN:
             return 0.0
+        each_w = losses.mean_w
         if self._scope != WHOLE_SITE:
             each_w = each_w * self._site.scopes.within(self._scope)
         if budget is FaultBudget.UNSPENT:
-            return cover_w(each_w, unspent(view))
+            return cover_w(each_w, unspent(view), halls_at_risk(view))
         # However small the site, one server that is off may be turned on by hand.
         boot_w = 0.0 if losses.off is None else float(each_w[losses.off].max(initial=0))
-        worst_w = cover_w(each_w, view.inventory.silent_budget)
+        worst_w = cover_w(each_w, view.inventory.few) if usual else whole_cover_w(each_w, view)
         return max(float(each_w[view.silent].sum()), worst_w, boot_w)

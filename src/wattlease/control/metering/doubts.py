@@ -39,10 +39,10 @@ def scope_doubts_w(snapshot: SiteSnapshot) -> Floats:
 
 
 def explained_w(snapshot: SiteSnapshot, scope: int) -> float:
-    """The doubt that the fault budget's silent servers can leave, and those out of service."""
+    """The doubt that the usual budget's silent servers can leave, and those out of service."""
     inventory = snapshot.inventory
     most_w = inventory.peak_w * inventory.within(scope)
-    budget_w = largest_sum(most_w, max(inventory.silent_budget, 1))
+    budget_w = largest_sum(most_w, max(inventory.few, 1))
     if not (withdrawn := snapshot.allocations.withdrawn).any():
         return budget_w
     return budget_w + inventory.total(server_doubts_w(snapshot)[0] * withdrawn, scope)

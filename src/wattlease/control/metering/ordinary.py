@@ -48,10 +48,10 @@ class OrdinaryHalls:
     def bound_unseen(self, snapshot: SiteSnapshot) -> Mask:
         """The held halls that a standing limit would still hold down, if no lease had lapsed.
 
-        Within the fault budget, too few lapse to do a limit's work.
+        Within the usual fault budget, too few lapse to do a limit's work.
         """
         inventory, load_w = snapshot.inventory, self._history.load_w
-        if np.count_nonzero(snapshot.silent) <= inventory.silent_budget:
+        if np.count_nonzero(snapshot.silent) <= inventory.few:
             return np.zeros_like(self.halls)
         binding = [
             x

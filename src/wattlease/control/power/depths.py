@@ -111,7 +111,7 @@ class Depths:
     def unreturned_w(self) -> float:
         """What a quick shot's cover for silent servers takes from a baseline."""
         busy_w = self._snapshot.staying_w - self._inventory.idle_w
-        return UNRETURNED * cover.cover_w(busy_w, self._inventory.silent_budget)
+        return UNRETURNED * cover.whole_cover_w(busy_w, self._snapshot)
 
     @cached_property
     def lumps_w(self) -> float:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, Mask, fitting, largest
-from wattlease.control.bounds.cover import stepwise_cover_w
+from wattlease.control.bounds.cover import budgeted_halls, stepwise_cover_w
 from wattlease.control.power.load import Load
 from wattlease.control.servers.snapshot import SiteSnapshot
 
@@ -52,6 +52,7 @@ class Parking:
         """`other_w` is the floor with nothing parked, less its cover for cuts."""
         inventory, units, heads = snapshot.inventory, load.units, load.units.heads
         self._units, self._silent, self._budget = units, snapshot.silent, inventory.silent_budget
+        self._halls = list(budgeted_halls(snapshot))
         sleepable = load.sleepable & inside
         freed_w = np.maximum(reached_w - inventory.off_w, 0) * sleepable
         emptied_w = freed_w * ~load.busy
@@ -130,11 +131,11 @@ class Parking:
         lost_w[self._units.heads] += self._spoiled_w
         return lost_w
 
-    def _added_cover_w(self, threshold_w: float) -> Floats:
+    def _added_cover_w(self, threshold_w: float, among: Mask | bool = True) -> Floats:
         before_w, after_w = (
             np.maximum(lost_w - threshold_w, 0) for lost_w in (self._lost_w, self._with_spoiled_w())
         )
-        return self._units.sum(after_w - before_w)
+        return self._units.sum((after_w - before_w) * among)
 
     def _cover_w(self, rows: Ints, able: Mask, usual_w: float) -> Floats:
         """What the worst silent servers cost. Those silent now may swap places with any others."""
@@ -147,6 +148,10 @@ class Parking:
 
         thresholds_w = {usual_w, *map(self._threshold_w, (self._lost_w, all_parked_w))}
         worst_w = stepwise_cover_w(excess_over_w, self._budget, thresholds_w)
+        by_hall = (
+            self._lost_w[x].sum() + _totals(self._added_cover_w(0, x)[rows]) for x in self._halls
+        )
+        worst_w += np.max([0 * worst_w, *by_hall], axis=0)
         known_w = float(self._lost_w[silent].sum(dtype=float))
         blocked_w = self._gain_w * (units.tally(silent) > 0)
         return np.maximum(worst_w, known_w + _totals(blocked_w[rows]))

@@ -13,7 +13,7 @@ from wattlease.ledger.speeds import ThrottleSpeed
 from wattlease.model.api import EventRequest, GetOffer
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
-from wattlease.model.site import Site
+from wattlease.model.site import SILENT_SHARE, Site, share_of
 
 
 class Inventory:
@@ -22,6 +22,8 @@ class Inventory:
         self.count = len(site.servers)
         self.halls = len(site.halls)
         self.silent_budget = site.silent_budget
+        self.few = share_of(self.count, SILENT_SHARE)
+        """The usual budget. So many silent servers move no baseline or ramp far."""
         self.names = site.column("name")
         self.ratings = site.ratings
         """The site's, but that caps count as slow as they have been seen to be."""

@@ -16,8 +16,9 @@ from wattlease_lab.checks.minute_ramp import MINUTE_S, STEEP_SHARE
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import JobGroup, Scenario, ScenarioEvent, ScenarioFault, Target
 
-LEFT_OUT = "falling_load", "mass_cancel", "slow_swing"
-"""The variations in which load moves by itself, and by more than any controller could make up."""
+LEFT_OUT = "falling_load", "mass_cancel", "slow_swing", "larger_budget"
+"""The variations in which load moves by itself, and by more than any controller could make up.
+No site with this limit may state a larger budget."""
 
 
 def draw_minute_ramps(seed: int) -> SimPlan:

@@ -3,7 +3,7 @@
 Only the injector's own doings count here, and nothing that the product believed or reported.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from math import inf
@@ -16,6 +16,8 @@ from wattlease_lab.checks.outages import CONTROLLER_TARGETS
 from wattlease_lab.plant.ailments import AILMENTS
 from wattlease_lab.plant.frequency import SENSORS
 from wattlease_lab.record import DrillRecord, FaultLine
+from wattlease_lab.scenario.budgets import any_servers
+from wattlease_lab.scenario.genesis import site_of
 
 Cause = Literal[
     "over 5% of the servers lost",
@@ -112,15 +114,20 @@ def _while_over(
 def _of_servers(plan: SimPlan, outages: list[_Outage]) -> Iterator[Overrun]:
     """The budget is for one event, so servers that are lost in turn within its lead add up."""
     kinds = plan.scenario.server_types
-    allowed = int(plan.scenario.servers * promised.SILENT_SHARE)
+    allowed, site = any_servers(plan.scenario), site_of(plan.scenario)
+    hall_of = {server.name: server.hall for server in site.servers}
     peak_mw, boot_s = max(x.peak_w for x in kinds) / 1e6, max(x.boot_s for x in kinds)
     crashed = [x._replace(to_s=x.to_s + boot_s) for x in outages if x.kind == "crash"]
     lost = [*crashed, *(each for each in outages if each.kind not in AILMENTS)]
     for each in lost:
         near = (x for x in lost if x.from_s <= each.from_s < x.to_s + promised.LEAD_S)
-        if (count := len({x.name for x in near})) > allowed:
+        by_hall = Counter(hall_of.get(name, name) for name in {x.name for x in near})
+        if (count := by_hall.total()) - max(
+            by_hall.values(), default=0
+        ) * site.fault_budget_hall > allowed:
             yield Overrun("over 5% of the servers lost", each.from_s, each.to_s, count * peak_mw)
-    yield from _while_over("over 5% of the servers crashed", allowed, crashed, peak_mw)
+    few = int(plan.scenario.servers * promised.SILENT_SHARE)
+    yield from _while_over("over 5% of the servers crashed", few, crashed, peak_mw)
 
 
 def _of_controllers(plan: SimPlan, outages: list[_Outage]) -> Iterator[Overrun]:

@@ -18,8 +18,9 @@ from wattlease_lab.backends.simulated.plan import (
     SimPlan,
     SiteMeterPlan,
 )
-from wattlease_lab.backends.simulated.sites import draw_ramp_mw_per_s
+from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED, draw_ramp_mw_per_s
 from wattlease_lab.scenario import troubles
+from wattlease_lab.scenario.budgets import any_servers, first_hall
 from wattlease_lab.scenario.loads import busy_mw
 from wattlease_lab.scenario.schema import (
     JobGroup,
@@ -427,6 +428,18 @@ def least_speeds(rng: Random, plan: SimPlan) -> SimPlan:
     return _with_jobs(plan, map(bound, plan.scenario.jobs))
 
 
+def larger_budget(rng: Random, plan: SimPlan) -> SimPlan:
+    """The site states that more servers may be cut off, and the budget's faults take them."""
+    scenario = plan.scenario
+    if scenario.seed < FIRST_FRESH_SEED:
+        return plan
+    with_a_hall = replace(scenario, site=replace(scenario.site, fault_budget_hall=True))
+    if 2 * (first_hall(with_a_hall) + any_servers(scenario)) < scenario.servers:
+        return replace(plan, scenario=with_a_hall)
+    site = replace(scenario.site, fault_budget_share=rng.choice((0.1, 0.2, 0.3)))
+    return replace(plan, scenario=replace(scenario, site=site))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -454,5 +467,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     quick_caps: 0.08,
     quick_meters: 0.06,
     least_speeds: 0.12,
+    larger_budget: 0.1,
 }
 """In the order in which they apply, each with the share of runs that has it."""
