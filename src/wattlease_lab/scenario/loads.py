@@ -37,7 +37,9 @@ def lowest_caps_mw(scenario: Scenario) -> float:
             for job in scenario.jobs_on(kind.name)
         )
         busy = min(kind.count, sum(waves))
-        capped_w = kind.min_cap_w + (stuck + physics.true_tail_share) * (kind.peak_w - kind.min_cap_w)
+        capped_w = kind.min_cap_w + (stuck + physics.true_tail_share) * (
+            kind.peak_w - kind.min_cap_w
+        )
         total_w += busy * capped_w + (kind.count - busy) * kind.idle_w
         for job in (x for x in scenario.jobs_on(kind.name) if x.least_speed):
             its = next(x for x in scenario.workloads if x.name == job.workload)

@@ -33,6 +33,13 @@ class FirmOffer(NamedTuple):
         kept = *self.kept, (hindrance, part_w)
         return self._replace(drop_w=max(self.drop_w - part_w, 0.0), limited_by=why, kept=kept)
 
+    def in_doubt(self, unproved_w: float, why: str | None) -> "FirmOffer":
+        """So much of the baseline has been left out of its load, though it may be there."""
+        if why is None:
+            return self
+        kept, load_w = (*self.kept, (hindrances.UNREAD, unproved_w)), self.load_w + unproved_w
+        return self._replace(limited_by=f"{self.limited_by}; {why}", kept=kept, load_w=load_w)
+
     def down_to(self, drop_w: float, hindrance: Hindrance, why: str) -> "FirmOffer":
         return self.less(hindrance, self.drop_w - drop_w, why)._replace(drop_w=drop_w)
 

@@ -17,11 +17,17 @@ UNREADABLE = Hindrance("unreadable", "servers that cannot be metered or capped",
 SHADOW = Hindrance("shadow", "servers in shadow mode, at their peak", Remedy.TAKE_CONTROL)
 UNHEARD = Hindrance("scheduler", "jobs that the scheduler may start unseen", Remedy.RESTART_ADAPTER)
 CUT_OFF = Hindrance("cut_off", "cover for cut-off servers", Remedy.AWAIT_LEASES)
+STATED_BUDGET = Hindrance(
+    "fault_budget", "cover for the site's larger fault budget", "state a smaller one"
+)
 FAILURES = Hindrance("failures", "cover for failed caps, throttles and meters", Remedy.RATE_BETTER)
 SWINGS = Hindrance("swings", "cover for jobs' swings", Remedy.SMOOTH)
 REST_OF_SITE = Hindrance("rest_of_site", "the rest of the site", Remedy.CUT_OTHER_LOAD)
 
 # What lies between a floor and an offer.
+UNREAD = Hindrance(
+    "unread", "load that unread servers leave in doubt", "give baseline_mw or a limit"
+)
 PARKED = Hindrance("parked", "saved by switching servers off", Remedy.GIVE_NOTICE)
 BOOKED = Hindrance("booked", "kept for other bookings", Remedy.EASE_BOOKING)
 SOLD = Hindrance("programmes", "owed to other programmes", Remedy.EASE_BOOKING)
