@@ -24,7 +24,10 @@ OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
 """It has one core more, since it runs simulations beside tests in real time."""
 PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus", "mosquitto")
-REAL_KUBERNETES = "tests/adapters/kubernetes/test_control_plane.py"
+REAL_KUBERNETES = (
+    "tests/adapters/kubernetes/test_control_plane.py",
+    "tests/adapters/kubernetes/test_both_schedulers.py",
+)
 
 SHORTEST_BATCH_S, LONGEST_BATCH_S = 30, 150
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""

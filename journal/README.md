@@ -211,6 +211,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [kubernetes](kubernetes.md): what slices break in a pod, who decides which pods are stopped, and the gate.
 - [slow-failures](slow-failures.md): a job that always fails, a `save` that strands its peers, and an agent whose disk is dead.
 - [pods-sliced-for-life](pods-sliced-for-life.md): why nothing that happens to a pod ends its slices, and how it is lent the time to start.
+- [two-schedulers](two-schedulers.md): Slurm and Kubernetes on one site, and the first quotas under their real daemons.
 - [newer-slurm](newer-slurm.md): step managers, and what else running on 26.11 showed; KillWait; a reservation's end.
 - [slurm-releases](slurm-releases.md): what had changed by 26.05; preemption; large queues.
 - [dsx-flex](dsx-flex.md): where a schedule of targets lives, and five ways to number its limits.

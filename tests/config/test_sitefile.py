@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.daemons.rig import small_site
 from wattlease.config import sitefile
-from wattlease.config.sitefile.hosts import expand
+from wattlease.model.hosts import expand
 from wattlease.model.site import Server
 
 EXAMPLES = Path(__file__).parents[2] / "examples"

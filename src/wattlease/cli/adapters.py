@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from wattlease.client.asynchronous import AsyncClient
     from wattlease.system.logs import Log
 
+NOT_OURS = "`servers` leaves these nodes out, so what runs there is capped, and is lent no time"
+
 
 def require_extra(extra: str, *modules: str) -> None:
     for module in modules:

@@ -31,8 +31,8 @@ def create(
     config: ConfigOption = None,
 ) -> None:
     """Print a token that works once for each of these nodes."""
-    from wattlease.config.sitefile.hosts import expand
     from wattlease.model.access import MAX_ENROLMENT_S
+    from wattlease.model.hosts import expand
     from wattlease.security.enrolment import new_enrolment_token
 
     valid_s = options.positive(quantities.seconds, "--expires", expires)

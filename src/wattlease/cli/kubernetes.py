@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from wattlease.cli import places
-from wattlease.cli.adapters import adapter_name, repeat, stop_on_signals
+from wattlease.cli.adapters import NOT_OURS, adapter_name, repeat, stop_on_signals
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, fail
@@ -54,6 +54,7 @@ def _run(site_file: Path, config: Path | None, kubeconfig: Path | None) -> None:
     from wattlease.adapters.kubernetes.gate import TICK_S
     from wattlease.adapters.kubernetes.settings import kubernetes_settings
     from wattlease.kube.client import KubeApi
+    from wattlease.model.schedulers import servers_of
     from wattlease.system.logs import Log
 
     with explaining_errors():
@@ -64,10 +65,13 @@ def _run(site_file: Path, config: Path | None, kubeconfig: Path | None) -> None:
     mirrors, log = KubeMirrors(KubeApi(kubeconfig)), Log("kubernetes")
     mirrors.follow()
     nodes = {node.metadata.name for node in mirrors.nodes.items()}
-    if nodes.isdisjoint(site.index_of):
-        fail(f"no Kubernetes node has the name of a server in {site_file}")
+    own = servers_of(site, "kubernetes")
+    if nodes.isdisjoint(own):
+        fail(f"no Kubernetes node has the name of one of its servers in {site_file}")
     stop = stop_on_signals()
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
+    if strays := nodes.intersection(site.index_of) - own:
+        log("not_our_servers", first=min(strays), count=len(strays), why=NOT_OURS)
     with connect(config) as client:
         adapter = KubernetesAdapter(adapter_name(), site, settings, mirrors, client, log)
         keeping = Thread(target=repeat, args=(adapter.keeper.tick, TICK_S, stop), daemon=True)

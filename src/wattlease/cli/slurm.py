@@ -3,7 +3,7 @@
 import time
 
 from wattlease.cli import places
-from wattlease.cli.adapters import adapter_name, repeat, stop_on_signals
+from wattlease.cli.adapters import NOT_OURS, adapter_name, repeat, stop_on_signals
 from wattlease.cli.connection import ConfigOption, connect
 from wattlease.cli.setup import SiteOption, explaining_errors, load_site
 from wattlease.cli.terminal import Exit, fail
@@ -20,6 +20,7 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
     from wattlease.adapters.slurm.limits import LEAST_KILL_WAIT_S
     from wattlease.adapters.slurm.ports import SlurmError
     from wattlease.adapters.slurm.rules import slurm_settings
+    from wattlease.model.schedulers import servers_of
     from wattlease.system.logs import Log
 
     with explaining_errors():
@@ -32,10 +33,13 @@ def command(site_file: SiteOption = places.SITE, config: ConfigOption = None) ->
         policy, nodes = slurm.policy(), {node.name for node in slurm.nodes()}
     except SlurmError as error:
         fail(str(error), Exit.UNAVAILABLE)
-    if nodes.isdisjoint(site.index_of):
-        fail(f"no Slurm node has the name of a server in {site_file}")
+    own = servers_of(site, "slurm")
+    if nodes.isdisjoint(own):
+        fail(f"no Slurm node has the name of one of its servers in {site_file}")
     stop = stop_on_signals()
     log("started", nodes=len(nodes), nodes_outside_the_site=len(nodes - site.index_of.keys()))
+    if strays := nodes.intersection(site.index_of) - own:
+        log("not_our_servers", first=min(strays), count=len(strays), why=NOT_OURS)
     if not policy.has_our_prolog:
         log("no_prolog", why="without wattlease-slurm-prolog, a few starts can pass the holds")
     if policy.kill_wait_s < LEAST_KILL_WAIT_S:

@@ -39,7 +39,8 @@ def fixed_settings(site: Site) -> dict[str, str]:
         **{f"[{name}]": site.sections.get(name) for name in ("devices", "slurm")},
     }
     if (kubernetes := site.sections.get("kubernetes")) is not None:
-        settings["[kubernetes] poll_s"] = kubernetes.get("poll_s")  # Only adapters read the rest.
+        # Only adapters read the rest.
+        settings |= {f"[kubernetes] {key}": kubernetes.get(key) for key in ("poll_s", "servers")}
     return {
         key: f"{zlib.crc32(msgspec.json.encode(value, order='sorted')):08x}"
         for key, value in settings.items()

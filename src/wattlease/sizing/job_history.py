@@ -24,8 +24,8 @@ from wattlease.adapters.slurm.parts import NO_ACCOUNT
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules, slurm_settings
 from wattlease.config.sitefile.document import SiteFileError
-from wattlease.config.sitefile.hosts import expand
 from wattlease.control.arrays import Floats, Ints
+from wattlease.model.hosts import expand
 from wattlease.model.jobs import MOST_WEIGHT
 from wattlease.model.names import check_label, composed
 from wattlease.model.site import Site

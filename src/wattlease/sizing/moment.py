@@ -58,7 +58,7 @@ class DeclaredReports:
         self._offset_s = offset_s
         self._known = Knowledge.none(allocations, 0.0, offset_s)
         self._book = RampBook(inventory.site, 0.0)
-        self._scheduler = SchedulerReport.of(inventory, (), NOW)
+        self._scheduler = SchedulerReport.of(inventory, NOW)
         self._table = table = ServerTable(inventory, term=1, now=0.0)
         table.owed_since[:] = NEVER
         always = {"heard": NOW, "term": 1, "sequence": 1, "watched_s": NOW}

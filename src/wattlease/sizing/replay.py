@@ -12,12 +12,12 @@ from wattlease.adapters.common.sharing import JobPart
 from wattlease.adapters.slurm.parts import RunningJobs, SlurmParts
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules, SlurmSettings
-from wattlease.config.sitefile.hosts import expand
 from wattlease.control.arrays import LONG_AGO, Ints
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.records import JobRecord, State
 from wattlease.ledger.state import Ledger
+from wattlease.model.hosts import expand
 from wattlease.model.site import Site
 from wattlease.sizing.job_history import JobHistory, PastTerms
 

@@ -20,9 +20,9 @@ class GatedCluster(FakeCluster):
         super().__init__(clock)
         self.questions, self.most_share, self.gate_open = [], float("inf"), True
 
-    def report_occupancy(self, occupied, fault=None, gate_open=False):
+    def report_occupancy(self, occupied, fault=None, gate_open=False, *, scheduler):
         self.gate_open = gate_open
-        return super().report_occupancy(occupied, fault)
+        return super().report_occupancy(occupied, fault, scheduler=scheduler)
 
     def reserve_start(self, workload, servers, **terms):
         """Each of `questions` has its size in servers' worth as `share`."""

@@ -11,13 +11,14 @@ import pytest
 from tests.adapters.kubernetes.bed import PROGRAMS, run_inside
 from tests.adapters.kubernetes.event_story import KUBELET_GRACE_S, NODES
 
+NEEDS_V1 = pytest.mark.skipif(
+    not Path("/sys/fs/cgroup/freezer").exists(), reason="kubelets are confined by cgroup v1"
+)
 pytestmark = [
     pytest.mark.full,
     pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root"),
     pytest.mark.skipif(not PROGRAMS.exists(), reason="run `make .venv/kubernetes/installed`"),
-    pytest.mark.skipif(
-        not Path("/sys/fs/cgroup/freezer").exists(), reason="kubelets are confined by cgroup v1"
-    ),
+    NEEDS_V1,
 ]
 
 

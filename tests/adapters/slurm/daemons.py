@@ -41,10 +41,17 @@ def slurm_version() -> tuple[int, ...]:
 
 class RealSlurm:
     def __init__(
-        self, folder: Path, nodes: list[str], *settings: str, asleep: tuple[str, ...] = ()
+        self,
+        folder: Path,
+        nodes: list[str],
+        *settings: str,
+        asleep: tuple[str, ...] = (),
+        cgroups: Path | None = None,
     ) -> None:
-        if {name for _, name in socket.if_nameindex()} & {"near", "far"} != {"near", "far"}:
-            raise RuntimeError("start Slurm only in the namespaces that test_real_slurm.py makes")
+        """Without `cgroups`, a folder of v1's hierarchies, it makes no cgroup."""
+        links = {name for _, name in socket.if_nameindex()}
+        if not ({"near", "far"} <= links or {"br0", "v0", "v1"} <= links):
+            raise RuntimeError("start Slurm only under test_real_slurm.py or cluster_up.sh")
         self.folder = folder
         named = tuple(line.partition("=")[0] + "=" for line in settings)
         usual = CONFIGURATION.format(folder=folder).splitlines()
@@ -57,8 +64,9 @@ class RealSlurm:
         lines += [*settings, ""]
         (folder / "state").mkdir()
         (folder / "slurm.conf").write_text("\n".join(lines))
-        plugin = "disabled" if slurm_version() >= (24, 11) else "cgroup/v1"
-        (folder / "cgroup.conf").write_text(f"CgroupPlugin={plugin}\n")
+        plugin = "disabled" if slurm_version() >= (24, 11) and not cgroups else "cgroup/v1"
+        place = f"CgroupMountpoint={cgroups}\n" if cgroups else ""
+        (folder / "cgroup.conf").write_text(f"CgroupPlugin={plugin}\n{place}")
         os.environ["SLURM_CONF"] = str(folder / "slurm.conf")
 
         self.run("mungekey", "--create", f"--keyfile={folder}/munge.key")

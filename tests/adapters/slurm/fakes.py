@@ -256,6 +256,7 @@ class FakeCluster:
 
     def __init__(self, slurm: FakeSlurm) -> None:
         self.standing_limits = []
+        self.speakers: set[str] = set()
         self.named: list[tuple[tuple[str, ...], bool]] = []
         """Of the questions that named servers: those, and whether the job was running."""
         self._slurm = slurm
@@ -329,7 +330,8 @@ class FakeCluster:
         ]
         return SimpleNamespace(at=at, events=events, standing_limits=self.standing_limits)
 
-    def report_occupancy(self, occupied, fault=None):
+    def report_occupancy(self, occupied, fault=None, *, scheduler):
+        self.speakers.add(scheduler)
         at, spans = self._spans()
         self.fault = fault
         self.occupied += (
@@ -382,8 +384,11 @@ class FakeCluster:
         server_share=None,
         names=(),
         running=False,
+        *,
+        scheduler,
         **terms,
     ):
+        self.speakers.add(scheduler)
         self.named += [(names, running)] * bool(names)
         self.asked.append((servers, *terms.values(), *["full speed"] * full_speed))
         if self.grants == 0 or servers > self.most_servers:

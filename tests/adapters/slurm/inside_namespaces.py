@@ -26,8 +26,8 @@ from wattlease.adapters.slurm.parsing import LIMIT_CHECK_S, NEXT_TASKS, STEP_MAN
 from wattlease.adapters.slurm.ports import JobChange, QueueEntry, SlurmReservation
 from wattlease.adapters.slurm.steps import LIFTED, own_min
 from wattlease.config import sitefile
-from wattlease.config.sitefile.hosts import expand
 from wattlease.model.api import EventRequest
+from wattlease.model.hosts import expand
 from wattlease.model.jobs import JobSpec
 from wattlease.model.views import EventView
 from wattlease.runner import procfs

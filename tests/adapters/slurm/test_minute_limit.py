@@ -10,10 +10,10 @@ class PacedWorld(World):
         super().__init__(ramp_mw_per_min=0.02)
         report = self.cluster.report_occupancy
 
-        def report_occupancy(*terms):
+        def report_occupancy(*terms, **more):
             self.cluster.begin_event(60)
             try:
-                return report(*terms)
+                return report(*terms, **more)
             finally:
                 self.cluster.windows.clear()
 

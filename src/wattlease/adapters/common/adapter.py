@@ -7,6 +7,7 @@ from wattlease.adapters.common.faults import Faults
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.adapters.common.seat import AdapterSeat
 from wattlease.api.errors import ApiError
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.site import Site
 
 
@@ -28,14 +29,20 @@ Activate = Callable[[Faults, float, float], ActiveRole]
 
 class SeatedAdapter:
     def __init__(
-        self, site: Site, seat: AdapterSeat, activate: Activate, cluster: ClusterApi, log: LogPort
+        self,
+        scheduler: SchedulerName,
+        site: Site,
+        seat: AdapterSeat,
+        activate: Activate,
+        cluster: ClusterApi,
+        log: LogPort,
     ) -> None:
         self._site = site
         self._seat = seat
         self._activate = activate
         self._cluster = cluster
         self._log = log
-        self._faults = Faults(log)
+        self._faults = Faults(scheduler, log)
         self._active: ActiveRole | None = None
         self._standing_by = False
 

@@ -8,14 +8,15 @@ from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.api.errors import ApiError
 from wattlease.model.api import MAX_FAULT_CHARS, Occupied
 from wattlease.model.ports import SchedulerError
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.site import Site
 
 REPEAT_S = 30.0
 
 
 class Faults:
-    def __init__(self, log: LogPort) -> None:
-        self.log = log
+    def __init__(self, scheduler: SchedulerName, log: LogPort) -> None:
+        self._scheduler, self.log = scheduler, log
         self._complained_at: dict[str, float] = {}
         self._by_step: dict[str, str] = {}
         """What was refused, or was not understood, when each last ran."""
@@ -34,7 +35,8 @@ class Faults:
     def report(self, cluster: ClusterApi, site: Site, now: float) -> None:
         """For a pass in which the scheduler could not be read."""
         with self.trying("report_fault", now):
-            cluster.report_occupancy([Occupied(tuple(site.index_of), None)], self.text)
+            occupied = [Occupied(tuple(site.index_of), None)]
+            cluster.report_occupancy(occupied, self.text, scheduler=self._scheduler)
 
     @contextmanager
     def trying(self, step: str, now: float) -> Iterator[None]:

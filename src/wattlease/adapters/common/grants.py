@@ -3,12 +3,15 @@
 from wattlease.adapters.common.ports import ClusterApi, LogPort
 from wattlease.api.errors import ApiError
 from wattlease.model.api import ReserveStart
+from wattlease.model.schedulers import SchedulerName
 
 REFUSALS_PER_PASS = 5
 """Each question makes the leader test every commitment."""
 
 
-def is_granted(request: ReserveStart, cluster: ClusterApi, log: LogPort) -> bool:
+def is_granted(
+    scheduler: SchedulerName, request: ReserveStart, cluster: ClusterApi, log: LogPort
+) -> bool:
     try:
         return cluster.reserve_start(
             request.workload,
@@ -20,6 +23,7 @@ def is_granted(request: ReserveStart, cluster: ClusterApi, log: LogPort) -> bool
             server_share=request.server_share,
             names=request.names,
             running=request.running,
+            scheduler=scheduler,
         ).granted
     except ApiError as error:
         if error.code != "invalid":

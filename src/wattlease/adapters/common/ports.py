@@ -5,6 +5,7 @@ from typing import NamedTuple, Protocol
 
 from wattlease.model.api import ExternalPause, Occupied
 from wattlease.model.jobs import JobSpec
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.views import Holds, JobView, Page, Reservation, Status
 
 
@@ -62,7 +63,12 @@ class ClusterApi(Protocol):
     def finish_job(self, id: str, servers: tuple[str, ...] = ()) -> JobView: ...
 
     def report_occupancy(
-        self, occupied: Sequence[Occupied], fault: str | None = None, gate_open: bool = False
+        self,
+        occupied: Sequence[Occupied],
+        fault: str | None = None,
+        gate_open: bool = False,
+        *,
+        scheduler: SchedulerName,
     ) -> Holds: ...
 
     def reserve_start(
@@ -77,6 +83,7 @@ class ClusterApi(Protocol):
         server_share: float | None = None,
         names: Sequence[str] = (),
         running: bool = False,
+        scheduler: SchedulerName,
     ) -> Reservation: ...
 
 

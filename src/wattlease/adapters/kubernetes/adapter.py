@@ -18,6 +18,7 @@ from wattlease.adapters.kubernetes.tenants import NodeTenants, PodFacts, PodRead
 from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
 from wattlease.kube.objects import BatchJob, CronJob, KubeNode, KubeObject, Pod
 from wattlease.kube.pods import OUR_KEYS, PREFIX
+from wattlease.model.schedulers import part_of
 from wattlease.model.site import Site
 
 SEAT = f"/apis/coordination.k8s.io/v1/namespaces/{HOME}/leases/adapter"
@@ -67,12 +68,14 @@ class KubernetesAdapter(SeatedAdapter):
         cluster: ClusterApi,
         log: LogPort,
     ) -> None:
+        site = part_of(site, "kubernetes")
+
         def activate(faults: Faults, settled_at: float, now: float) -> PodPass:
             lost = LostTime(settled_at, settings.poll_s)
             return PodPass(site, settings, mirrors, cluster, self.keeper, faults, lost, now)
 
         seat = AdapterSeat(name, LeaseBoard(mirrors.api), settings.poll_s)
-        super().__init__(site, seat, activate, cluster, log)
+        super().__init__("kubernetes", site, seat, activate, cluster, log)
         self.keeper: GateKeeper = GateKeeper(PodGate(mirrors.api), settings, cluster, self._faults)
 
     def step(self, now: float) -> None:

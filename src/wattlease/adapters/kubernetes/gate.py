@@ -203,6 +203,8 @@ class GateKeeper:
     def _report(self, survey: PodSurvey, closed: bool, now: float) -> bool:
         """Whether the gate is needed. A pod has no time limit, and so could run into any hold."""
         occupied = [Occupied(survey.busy, None)]
-        answer = self._cluster.report_occupancy(occupied, self._faults.text, gate_open=not closed)
+        answer = self._cluster.report_occupancy(
+            occupied, self._faults.text, gate_open=not closed, scheduler="kubernetes"
+        )
         self.heard = now, Needed.of(answer, now)
         return bool(answer.holds)

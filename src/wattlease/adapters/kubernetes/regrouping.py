@@ -80,4 +80,4 @@ class Regrouping:
             full_speed=any(each.new.full_speed for each in changes),
             names=tuple(each.node for each in changes),
         )
-        return is_granted(request, self._cluster, self._log)
+        return is_granted("kubernetes", request, self._cluster, self._log)

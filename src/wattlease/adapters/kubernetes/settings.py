@@ -8,6 +8,7 @@ from msgspec import Meta, Struct, field
 from wattlease.adapters.common.rules import Rule, Weight, check_workloads
 from wattlease.config.sitefile import section
 from wattlease.kube.pods import DEADLINE_KEY, GRACE_KEY, OUR_KEYS, PROBE_KEY, START_KEY
+from wattlease.model.schedulers import POLL_S, servers_of
 from wattlease.model.site import Site
 
 HOME = "wattlease"
@@ -28,13 +29,14 @@ class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
     kubelet_grace_s: Annotated[int, Meta(ge=0, le=1 << 31)] | None = None
     """The time that kubelets give a pod in a soft eviction or a shutdown. By default they give
     none. A node whose kubelet gives some slices no pod until this says how much."""
-    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
+    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = POLL_S
+    servers: str | None = None
+    """Host ranges. By default it has every server that the other scheduler's table leaves."""
 
 
 def kubernetes_settings(site: Site) -> KubernetesSettings:
     settings = section(site, "kubernetes", KubernetesSettings) or KubernetesSettings()
-    if {"slurm", "kubernetes"} <= site.sections.keys():
-        raise ValueError("kubernetes: a site has one scheduler, and this one has [slurm] too")
+    servers_of(site, "kubernetes")
     for name in settings.namespaces:
         if name == HOME or name.startswith("kube-"):
             raise ValueError(f"kubernetes.namespaces.{name}: a system namespace cannot opt in")

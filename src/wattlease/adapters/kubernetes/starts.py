@@ -99,7 +99,7 @@ class PodStarts:
         able = ([facts for facts in gang if _uid(facts) not in self._failed] for gang in gangs)
         gangs = list(filter(None, able))
         request = questions.request(gangs)
-        if request and not is_granted(request, self._cluster, self._log):
+        if request and not is_granted("kubernetes", request, self._cluster, self._log):
             if len(gangs) == 1:
                 self._refused_at[gangs[0][0].gang] = now
             return False

@@ -146,7 +146,7 @@ class ActiveAdapter:
 
     def _report(self, view: SlurmView) -> Needed:
         occupied = view.occupancy(self._site.index_of)
-        answer = self._cluster.report_occupancy(occupied, self._faults.text)
+        answer = self._cluster.report_occupancy(occupied, self._faults.text, scheduler="slurm")
         self.heard_at = view.now
         return Needed.of(answer, view.now)
 

@@ -10,6 +10,7 @@ from wattlease.adapters.slurm.active import ActiveAdapter
 from wattlease.adapters.slurm.ports import Slurm
 from wattlease.adapters.slurm.promised import PromisedSpans
 from wattlease.adapters.slurm.rules import SlurmSettings
+from wattlease.model.schedulers import part_of
 from wattlease.model.site import Site
 
 
@@ -52,7 +53,8 @@ class SlurmAdapter(SeatedAdapter):
         log: LogPort,
     ) -> None:
         """No other adapter that is running may have this `name`."""
+        site = part_of(site, "slurm")
         board = NodeCommentBoard(slurm, site.index_of)
         seat = AdapterSeat(name, board, settings.poll_s)
         activate = partial(ActiveAdapter, site, settings, slurm, cluster, board.announce)
-        super().__init__(site, seat, activate, cluster, log)
+        super().__init__("slurm", site, seat, activate, cluster, log)

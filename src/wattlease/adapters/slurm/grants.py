@@ -209,7 +209,7 @@ class StartGrants:
         request = ReserveStart(
             workload, servers, pause, limit_s, shares, full_speed, names=names, running=running
         )
-        granted = is_granted(request, self._cluster, self._log)
+        granted = is_granted("slurm", request, self._cluster, self._log)
         if not granted:
             self._refused_at[question] = now
         return granted

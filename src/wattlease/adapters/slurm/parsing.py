@@ -17,7 +17,7 @@ from wattlease.adapters.slurm.ports import (
     SlurmNode,
     SlurmReservation,
 )
-from wattlease.config.sitefile.hosts import expand
+from wattlease.model.hosts import expand
 
 JOB_COLUMNS = (
     *("JobID", "JobArrayID", "HetJobID", "State", "Reason", "NodeList", "NumNodes", "MaxNodes"),

@@ -24,6 +24,7 @@ from wattlease.config.sitefile import section
 from wattlease.model.api import ExternalPause
 from wattlease.model.jobs import JobSpec
 from wattlease.model.lever import LEAST_RUN
+from wattlease.model.schedulers import POLL_S, servers_of
 from wattlease.model.site import Site
 from wattlease.runner.slurm import PREFIX
 
@@ -54,11 +55,14 @@ class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
     comments: bool = True
     max_comment_weight: Weight | None = None
     """Users write comments. Unless this is set, one can only lower its job's weight."""
-    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = 1.0
+    poll_s: Annotated[float, Meta(ge=0.1, le=30)] = POLL_S
+    servers: str | None = None
+    """Host ranges. By default it has every server that the other scheduler's table leaves."""
 
 
 def slurm_settings(site: Site) -> SlurmSettings:
     settings = section(site, "slurm", SlurmSettings) or SlurmSettings()
+    servers_of(site, "slurm")
     rules = {"slurm.default": settings.default}
     rules |= {f"slurm.partitions.{name}": rule for name, rule in settings.partitions.items()}
     rules |= {f"slurm.qos.{name}": rule for name, rule in settings.qos.items()}

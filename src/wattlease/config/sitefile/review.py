@@ -6,6 +6,7 @@ A daemon asks none of this, so that a guard still starts with the file that it h
 from pathlib import Path
 
 from wattlease.config.sitefile.document import Document
+from wattlease.model.schedulers import schedulers_of, servers_of
 from wattlease.model.site import Site
 
 LEAST_SAFE_SHARE = 0.2
@@ -29,6 +30,9 @@ def review(path: Path, site: Site) -> list[str]:
                 "lapsed lease would all but stop its jobs: state safe_cap_w, the cap that it "
                 f"then falls to ({kind.min_cap_w:g} to {kind.peak_w:g} W)",
             )
+    for name in schedulers_of(site):
+        if not servers_of(site, name):
+            raise document.error((name,), f"`servers` leaves [{name}] none of the site's servers")
     types = site.sections.get("devices", {}).get("types", {})
     is_real = any(not own.get("simulated") for own in types.values())
     return [CAPS_AT_ONCE] if is_real and "shadow" not in document.root else []

@@ -79,7 +79,7 @@ def credit_after_j(levels: Levels, view: SiteSnapshot, since: LeaseTime) -> floa
 
 def _owed_w(scope: int, view: SiteSnapshot, shed: Shed, plan: Plan) -> float:
     """Only another scheduler's starts could take that room."""
-    if view.inventory.scheduler_poll_s is None:
+    if not view.inventory.polls_s:
         return 0.0
     owed_w = excess(view.draws.level_w(plan.cap_w, plan.run) - shed.level_w()) * view.has_job
     return view.inventory.total(owed_w, scope)

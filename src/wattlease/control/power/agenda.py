@@ -288,7 +288,7 @@ class Agenda:
         inventory, begin = self.floor_cache.snapshot.inventory, limit.due - self.lead_s
         ending_s = ENDING_S + self._site.power_off_s * inventory.may_sleep
         lent_s = self._held_time.held_s(begin)
-        if inventory.scheduler_poll_s is not None:
+        if inventory.polls_s:
             earlier = bisect_right(self._hold_dues, limit.due) - limit.lowers
             lent_s += earlier * (LOAN_LEAD_S + LOAN_SLACK_S)
         return begin - ending_s - lent_s

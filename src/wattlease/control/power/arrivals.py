@@ -15,6 +15,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.memory import GRANTED_S
 from wattlease.model.api import ReserveStart
 from wattlease.model.jobs import JobSpec
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.shares import QUOTE_LIFE_S
 from wattlease.model.timing import LONG_AGO, LeaseTime
 
@@ -135,7 +136,8 @@ class Arrivals:
                 requests.append(each.request)
                 continue
             before = tenants if each.tenants is None else each.tenants
-            seen = np.flatnonzero(unclaimed & (tenants != before))[: each.request.servers]
+            own = snapshot.inventory.scheduled_by(each.request.scheduler)
+            seen = np.flatnonzero(unclaimed & own & (tenants != before))[: each.request.servers]
             unclaimed[seen] = False
             if left := each.request.servers - len(seen):
                 requests.append(replace(each.request, servers=left, shares=False))
@@ -159,11 +161,12 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
     inventory, units, allocations = snapshot.inventory, snapshot.units, snapshot.allocations
     unused, arrivals = inventory.within(scope).copy(), []
-    tenants: dict[str, float] = defaultdict(float)
+    tenants: dict[tuple[SchedulerName | None, str], float] = defaultdict(float)
     joined = np.zeros(len(units.size), bool)
     for request in requests:
         kind = inventory.site.workload_named[request.workload].server_type
-        fits = unused & (inventory.type == inventory.type_index[kind])
+        own = unused & inventory.scheduled_by(request.scheduler)
+        fits = own & (inventory.type == inventory.type_index[kind])
         spec = JobSpec(
             request.workload, pause=request.pause, external="granted", full_speed=request.full_speed
         )
@@ -174,11 +177,11 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
             arrivals.append(Arrival(spec, named, end, running=request.running))
             continue
         # It names the hungriest type that it may get. Once those are full, it takes others.
-        free = unused & ~snapshot.has_job
+        free = own & ~snapshot.has_job
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
         places = [free_ones[: request.servers]]
         if request.shares and request.server_share:
-            tenants[request.workload] += request.servers * request.server_share
+            tenants[request.scheduler, request.workload] += request.servers * request.server_share
         elif request.shares:
             hosts = np.flatnonzero((fits & (allocations.least_share < 1))[units.parts.heads])
             hosts = hosts[_widest(units.of_part[hosts], units.size, joined)[: request.servers]]
@@ -205,17 +208,17 @@ def _widest(unit_of: Ints, sizes: Floats, joined: Mask) -> Ints:
 
 
 def _thinly_spread(
-    tenants: dict[str, float], snapshot: SiteSnapshot, scope: int
+    tenants: dict[tuple[SchedulerName | None, str], float], snapshot: SiteSnapshot, scope: int
 ) -> Iterator[Arrival]:
-    """`tenants` are in servers' worth, by workload.
+    """`tenants` are in servers' worth, by scheduler and workload.
 
     They cost most if every throttled server gets a little, as a cap holds one that gets much.
     """
     inventory, draws = snapshot.inventory, snapshot.draws
-    for workload, servers in tenants.items():
+    for (scheduler, workload), servers in tenants.items():
         kind = inventory.type_index[inventory.site.workload_named[workload].server_type]
         gives = draws.running_w(draws.floor_w) < draws.running_w(inventory.min_cap_w) - 1
-        gives &= inventory.within(scope)
+        gives &= inventory.within(scope) & inventory.scheduled_by(scheduler)
         alike = gives & (inventory.type == kind)
         if len(hosts := np.flatnonzero(alike if alike.any() else gives)):
             yield Arrival(JobSpec(workload), hosts.tolist(), share=servers / len(hosts))

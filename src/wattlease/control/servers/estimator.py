@@ -286,7 +286,8 @@ class Estimator:
             switchable=~((switches.unreachable & standing.responsive) | booting | lost)
             & self._inventory.may_sleep,
             ends_at=np.minimum(allocations.ends_s - offset_s, scheduler.ends_at),
-            scheduler_silent=scheduler.is_silent(now),
+            silent_schedulers=scheduler.silent(now),
+            scheduler_fault=scheduler.fault,
             gate_open=scheduler.gate_open,
             unlent_until=scheduler.unlent_until(now, allocations.has_external),
             overcount_j=self._changes.take_overcount_j(),

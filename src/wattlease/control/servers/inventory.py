@@ -10,9 +10,10 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.frozen import alias
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
 from wattlease.ledger.speeds import ThrottleSpeed
-from wattlease.model.api import EventRequest, GetOffer
+from wattlease.model.api import EventRequest, GetOffer, ProblemError
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
+from wattlease.model.schedulers import POLL_S, SchedulerName, schedulers_of, servers_of
 from wattlease.model.site import Site
 
 
@@ -60,13 +61,17 @@ class Inventory:
         self.served = [np.array(site.served_by(relay), int) for relay in range(len(site.relays))]
         self.digest = site.digest
         """Worked out now, and not as the first relay calls."""
-        table = site.sections.get("slurm", site.sections.get("kubernetes"))
+        self.polls_s: dict[SchedulerName, float] = {
+            name: site.sections[name].get("poll_s", POLL_S) for name in schedulers_of(site)
+        }
+        """How often each other scheduler's adapter reports."""
+        self._scheduled = {name: np.zeros(self.count, bool) for name in self.polls_s}
+        for name, own in self._scheduled.items():
+            own[[site.index_of[server] for server in servers_of(site, name)]] = True
         self.has_switches = has_switches
-        self.may_sleep = has_switches and table is None and not ramp_limit.has_minute_limit(site)
+        self.may_sleep = has_switches and not self.polls_s and not ramp_limit.has_minute_limit(site)
         """Another scheduler would go on giving work to servers that we had switched off. And jobs
         that are parked leave as their checkpoints end, which keeps no limit on a minute's fall."""
-        self.scheduler_poll_s: float | None = None if table is None else table.get("poll_s", 1.0)
-        """How often another scheduler's adapter reports, if the site has one."""
         self.site_metered = site.is_metered
         self._everywhere = self.within(WHOLE_SITE)
         self.sizes = self.by_scope(self._everywhere)
@@ -80,7 +85,21 @@ class Inventory:
         if self.site.control is None:
             return ~self._everywhere
         counted = self.site.control.counted
-        return ~self.among(counted if self.scheduler_poll_s is None else ControlZone(counted.halls))
+        return ~self.among(ControlZone(counted.halls) if self.polls_s else counted)
+
+    def scheduler(self, named: SchedulerName | None) -> SchedulerName | None:
+        """Which of the site's an adapter's request comes from. None if the site declares none."""
+        if named in self.polls_s:
+            return named
+        if len(self.polls_s) > 1:
+            raise ProblemError("invalid", "the site has two schedulers, so give `scheduler`")
+        if named and self.polls_s:
+            raise ProblemError("invalid", f"the controllers' site file has no [{named}] table")
+        return next(iter(self.polls_s), None)
+
+    def scheduled_by(self, named: SchedulerName | None) -> Mask:
+        """Where its jobs may start. A grant that names no scheduler of ours may land anywhere."""
+        return self._scheduled[named] if named in self._scheduled else self._everywhere
 
     def among(self, zone: ControlZone) -> Mask:
         inside: Mask = np.array([zone.has(*rack) for rack in self.scopes.racks])[self.scopes.rack]

@@ -1,7 +1,5 @@
 """The only keeper of what is known about each server."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from wattlease.control.arrays import Floats
@@ -43,9 +41,7 @@ class Observer:
         self._shown: tuple[AllocationStamp, SiteSnapshot] | None = None
 
     def hear_scheduler(self, report: ReportOccupancy, now: LeaseTime) -> None:
-        if not report.fault:
-            self._scheduler = SchedulerReport.of(self._allocations.inventory, report.occupied, now)
-        self._scheduler = replace(self._scheduler, gate_open=report.gate_open)
+        self._scheduler = self._scheduler.after(report, now)
 
     def observe(self, now: LeaseTime, measured: Measurements) -> SiteSnapshot:
         """Take in all that has been heard, and keep what it teaches."""

@@ -1,7 +1,7 @@
 """Load that belongs to no job in the ledger: seen by a meter, or reported by another scheduler."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -12,8 +12,9 @@ from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.readings import ServerReadings
 from wattlease.ledger.memory import COOLING_S
-from wattlease.model.api import Occupied
+from wattlease.model.api import ReportOccupancy
 from wattlease.model.leases import Phase
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.site import LOADED_SHARE
 from wattlease.model.timing import LeaseTime
 
@@ -26,41 +27,77 @@ MISSED_POLLS = 3
 POLL_SLACK_S = 2.0
 
 
-@dataclass(frozen=True, eq=False)
-class SchedulerReport:
-    """What another scheduler's adapter last said of its jobs."""
-
-    poll_s: float | None
-    """How often it reports. None if the site has no such scheduler."""
-    at: LeaseTime
-    occupied: Mask
-    ends_at: Floats
-    """By server: when that scheduler's time limits will have emptied it."""
+class Heartbeat(NamedTuple):
+    at: LeaseTime = LONG_AGO
+    """Of the last report that had no fault."""
     gate_open: bool = False
     """Its jobs start unasked, until its adapter hears of a hold and closes the gate."""
+    fault: str | None = None
+
+
+@dataclass(frozen=True, eq=False)
+class SchedulerReport:
+    """What other schedulers' adapters last said of their jobs. Each speaks for its own servers."""
+
+    inventory: Inventory
+    beats: dict[SchedulerName | None, Heartbeat]
+    occupied: Mask
+    ends_at: Floats
+    """By server: when its scheduler's time limits will have emptied it."""
 
     @classmethod
-    def of(
-        cls, inventory: Inventory, occupied: Iterable[Occupied] = (), now: LeaseTime = LONG_AGO
-    ) -> "SchedulerReport":
-        index_of, ends_at = inventory.site.index_of, np.full(inventory.count, -NEVER)
-        for each in occupied:
-            at = [index_of[name] for name in each.servers if name in index_of]
-            end = NEVER if each.left_s is None else now + each.left_s
-            ends_at[at] = np.maximum(ends_at[at], end)
-        busy = ends_at > -NEVER
-        return freeze(cls(inventory.scheduler_poll_s, now, busy, np.where(busy, ends_at, NEVER)))
+    def of(cls, inventory: Inventory, at: LeaseTime = LONG_AGO) -> "SchedulerReport":
+        """With no server busy."""
+        beats: dict[SchedulerName | None, Heartbeat] = {x: Heartbeat(at) for x in inventory.polls_s}
+        count = inventory.count
+        return freeze(cls(inventory, beats, np.zeros(count, bool), np.full(count, NEVER)))
 
-    def is_silent(self, now: LeaseTime) -> bool:
-        return self.poll_s is not None and now - self.at > MISSED_POLLS * self.poll_s + POLL_SLACK_S
+    def after(self, report: ReportOccupancy, now: LeaseTime) -> "SchedulerReport":
+        name = self.inventory.scheduler(report.scheduler)
+        at = self.beats.get(name, Heartbeat()).at if report.fault else now
+        beats = self.beats | {name: Heartbeat(at, report.gate_open, report.fault)}
+        if report.fault:
+            return replace(self, beats=beats)
+        index_of, ends_at = self.inventory.site.index_of, np.full(self.inventory.count, -NEVER)
+        for each in report.occupied:
+            rows = [index_of[server] for server in each.servers if server in index_of]
+            end = NEVER if each.left_s is None else now + each.left_s
+            ends_at[rows] = np.maximum(ends_at[rows], end)
+        own, busy = self.inventory.scheduled_by(name), ends_at > -NEVER
+        ends_at = np.where(own, np.where(busy, ends_at, NEVER), self.ends_at)
+        occupied = np.where(own, busy, self.occupied)
+        return freeze(replace(self, beats=beats, occupied=occupied, ends_at=ends_at))
+
+    @property
+    def gate_open(self) -> bool:
+        return any(beat.gate_open for beat in self.beats.values())
+
+    @property
+    def fault(self) -> str | None:
+        """With two schedulers, it says whose each is."""
+        faults = {name: beat.fault for name, beat in self.beats.items() if beat.fault}
+        named = (f"{name}: {fault}" for name, fault in faults.items())
+        return "; ".join(named if len(self.beats) > 1 else faults.values()) or None
+
+    def silent(self, now: LeaseTime) -> list[SchedulerName]:
+        return [
+            name
+            for name, poll_s in self.inventory.polls_s.items()
+            if now - self.beats[name].at > MISSED_POLLS * poll_s + POLL_SLACK_S
+        ]
+
+    def unheard(self, now: LeaseTime) -> Mask:
+        """The servers of the silent ones."""
+        masks = map(self.inventory.scheduled_by, self.silent(now))
+        return reduce(np.logical_or, masks, np.zeros(self.inventory.count, bool))
 
     def unlent_until(self, now: LeaseTime, has_external: bool) -> LeaseTime:
         """Until when a job may run whose time limit nobody could move, were we to slow it."""
-        if not self.is_silent(now):
+        if not (silent := self.silent(now)):
             return LONG_AGO
-        if self.at == LONG_AGO:
-            return NEVER if has_external else LONG_AGO
-        return float(self.ends_at[self.ends_at < NEVER].max(initial=LONG_AGO))
+        if has_external and any(self.beats[name].at == LONG_AGO for name in silent):
+            return NEVER
+        return float(self.ends_at[self.unheard(now) & (self.ends_at < NEVER)].max(initial=LONG_AGO))
 
 
 class Tenancy(NamedTuple):
@@ -113,7 +150,7 @@ class Occupancy:
             heard, draw_w = readings["heard"][at], readings["draw_w"][at]
             hot[at], loud = self._hot(at, heard, draw_w), draw_w > self._taken_w[at]
             seen = self._note_load(at, hot[at] & ~off[at], loud, heard)
-            reported = report.occupied[at] & ((heard == LONG_AGO) | (not report.is_silent(now)))
+            reported = report.occupied[at] & ((heard == LONG_AGO) | ~report.unheard(now)[at])
             unregistered[at] = ~off[at] & ((heard < self._busy_until[at]) | seen | reported)
             taken[at] = loud | report.occupied[at] | (heard < self._loud_until[at])
         if allocations.ledger.state.roll_call:

@@ -24,6 +24,7 @@ from wattlease.control.servers.turns import JobTurns
 from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import NO_THROTTLE, RUN, Phase
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -76,7 +77,8 @@ class SiteSnapshot:
     """It could be shut down, and turned on again."""
     ends_at: Floats
     """When a time limit ends what runs there."""
-    scheduler_silent: bool
+    silent_schedulers: list[SchedulerName]
+    scheduler_fault: str | None
     gate_open: bool
     """The other scheduler's adapter last said that its jobs start unasked."""
     unlent_until: LeaseTime
@@ -173,6 +175,10 @@ class SiteSnapshot:
         room_w = np.maximum(cap_w - self.draws.low_w[servers], 0)
         rise_w: Floats = np.minimum(self.inventory.checkpoint_w[servers], room_w)
         return rise_w
+
+    @property
+    def scheduler_silent(self) -> bool:
+        return bool(self.silent_schedulers)
 
     def unmetered(self, scope: int) -> str | None:
         """Why the scope's power is unknown."""
