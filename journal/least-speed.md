@@ -57,3 +57,22 @@ A job with a floor never dips, which is most of the loss in 1 s at 0.25. At 0.5 
 The variation `least_speeds` was forced on for plain seeds 910000 to 910259 and mixed seeds 920000 to 920049. In 188 of them a job got a floor, and no job was ever too slow.
 One, mixed 920036, failed the lease oracle: a server whose rank had exited kept its floor's cap with no lease. It draws nothing, so the oracle now counts it as empty.
 A drill of 96 servers on real processes took the whole offer through a leader's crash, a cut and killed agents, and then started two jobs at 0.97. No job was too slow.
+
+## Another scheduler's jobs
+
+Two gaps were left. Such a job was asked for at full speed, since a question could not name a floor. And once it was registered, its raise waited its turn like any other.
+
+A question now has `least_speed`. On the site above, a start with a floor of 0.25 counts 1.1 kW over idle for each server, where full speed counted 6.3 kW.
+A shared server takes the hungriest of its tenants' workloads, so the adapter names the workload of that type whose floor is highest. Across types no one workload bounds the others, and the question falls back to caps alone or to full speed.
+
+A raise is ranked by the work that it gains for a watt, and a raise from the lowest cap gains less than one from a throttle. So the job with the floor came last, whatever its weight. It now goes before every raise but the resumes that parking needs.
+Each row is one simulated start with a floor of 0.95, on 60 servers with a ramp limit of 8 kW/s.
+
+| it starts | from its registration to its floor, before | after |
+| --- | --- | --- |
+| on a free server, with no event | 1.4 s | not run again |
+| on a free server, as the site begins to return from an event | 31.6 s | 1.8 s |
+| on a throttled shared server, in that return | not run | 2.2 s |
+| the same, under a limit that binds | not run | 6.0 s |
+
+The agent could raise the cap by itself as the `Start` arrives, as for our own jobs. But this job is already drawing, so that would be a rise for which nobody has claimed the ramp.

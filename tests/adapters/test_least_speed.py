@@ -4,9 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.adapters.kubernetes.fakes import KubeWorld
-from tests.adapters.slurm.fakes import DAY_S, World
+from tests.adapters.slurm.fakes import DAY_S, World, site_with
+from wattlease.adapters.common.grants import asked_floor
 
-SITE = {"default": {"least_speed": 0.2}, "qos": {"gold": {"least_speed": 0.6}}}
+SITE = {
+    "default": {"least_speed": 0.2},
+    "accounts": {"Vision": {"least_speed": 0.5}},
+    "qos": {"gold": {"least_speed": 0.6}},
+}
 
 
 def floors(world):
@@ -17,6 +22,8 @@ def floors(world):
     ("job", "floor"),
     [
         ({}, 0.2),
+        ({"account": "vision"}, 0.5),
+        ({"account": "vision", "qos": "gold"}, 0.6),
         ({"qos": "gold"}, 0.6),
         ({"comment": "wattlease:least_speed=0.4"}, 0.4),
         ({"comment": "wattlease:pause=never,least_speed=0.4"}, 0.4),
@@ -53,15 +60,34 @@ def test_a_comment_that_raises_the_floor_waits_for_the_end_of_the_event(pause):
     assert floors(world) == {"g1": 0.9}
 
 
-def test_a_slurm_job_with_a_floor_is_asked_for_at_full_speed_and_keeps_it():
+def test_a_slurm_job_with_a_floor_is_asked_for_with_that_floor_and_keeps_it():
     world = World()
     world.cluster.book(DAY_S, 60)
     world.cluster.grants = 1
     world.slurm.add(1, comment="wattlease:least_speed=0.5")
     world.run(2)
-    assert world.cluster.asked == [(1, "never", None, False, "full speed")]
+    assert world.cluster.asked == [(1, "slice", None, False, 0.5)]
     world.run(5)
     assert list(floors(world).values()) == [0.5]
+
+
+@pytest.mark.parametrize(("speed", "full_speed"), [(0.5, False), (0.95, True)])
+def test_across_types_of_server_a_floor_is_covered_by_caps_alone_or_by_full_speed(
+    speed, full_speed
+):
+    site = site_with({})
+    assert asked_floor(site, site.workloads, "slice", speed) == ("train", "never", None, full_speed)
+
+
+def test_of_one_types_workloads_the_question_names_that_with_the_highest_floor():
+    site = site_with({})
+    train, _, _ = site.workloads
+    frail = replace(train, name="frail", busy_w=5900, slowdown=1.0)
+    site = replace(site, workloads=(train, frail))
+    assert [asked_floor(site, site.workloads, "never", x).workload for x in (0.3, 0.9)] == [
+        "train",
+        "frail",
+    ]
 
 
 def kube_world():
@@ -81,14 +107,15 @@ def test_a_pods_annotation_can_raise_its_namespaces_floor_and_cannot_lower_it():
     assert floors(world) == {"g1": None, "g2": 0.4, "g3": 0.6}
 
 
-def test_a_pod_with_a_floor_is_asked_for_at_full_speed_and_binds_the_node_that_it_joins():
+def test_a_pod_with_a_floor_is_asked_for_with_that_floor_and_binds_the_node_that_it_joins():
     world = kube_world()
     world.add("a", "g1")
     world.arm_reserve()
     world.cluster.grants = 1
     world.add("b", namespace="gold")
     world.run(2)
-    assert [question.full_speed for question in world.cluster.questions] == [True]
+    [asked] = world.cluster.questions
+    assert (asked.least_speed, asked.share, asked.full_speed) == (0.6, 1, False)
     world.bind("b", "g1")
     world.run(3)
     assert floors(world) == {"g1": 0.6}

@@ -278,7 +278,9 @@ class _RowReader:
                 raise ValueError(f"the site file has a rule for {other!r}, but none for {name!r}")
         team = DEFAULT_TEAM if team in ("", NO_ACCOUNT) else composed(team)
         check_label("team", team)
-        queued = QueueEntry("", "", "RUNNING", partitions=(partition,), qos=qos, comment=comment)
+        queued = QueueEntry(
+            "", "", "RUNNING", partitions=(partition,), account=team, qos=qos, comment=comment
+        )
         given = {"workload": workload or None, "pause": pause.lower() or None}
         stated = msgspec.convert(given | {"weight": _number("weight", weight)}, Rule)
         size_gb = _number("checkpoint_gb", checkpoint_gb)

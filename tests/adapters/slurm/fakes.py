@@ -386,11 +386,13 @@ class FakeCluster:
         running=False,
         *,
         scheduler,
+        least_speed=None,
         **terms,
     ):
         self.speakers.add(scheduler)
+        floor = [least_speed] if least_speed else []
         self.named += [(names, running)] * bool(names)
-        self.asked.append((servers, *terms.values(), *["full speed"] * full_speed))
+        self.asked.append((servers, *terms.values(), *["full speed"] * full_speed, *floor))
         if self.grants == 0 or servers > self.most_servers:
             return Reservation(False, "no room")
         self.grants -= 1

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.control.jobs.test_other_scheduler import SLURM, added_w
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.model import api
@@ -99,3 +100,22 @@ def test_another_schedulers_job_is_raised_to_its_floor_under_a_limit_that_binds(
     live.wait(12)
     assert live.cluster.plant.draws()[free] == pytest.approx(5567, abs=5)
     assert event.result == "accepted" and live.power_mw() < 0.09
+
+
+def test_another_schedulers_job_gets_its_floor_before_others_come_back_from_an_event():
+    live = LiveSite(60, jobs=(JobGroup("work", 54),), layout={"ramp_mw_per_s": 0.008})
+    assert live.event("e", 10, hold_s=20, limit_mw=0.2).result == "accepted"
+    live.wait(31)
+    view = live.snapshot()
+    free = np.flatnonzero(~view.has_job)[:2]
+    spec = JobSpec("work", servers=2, weight=0.01, external="slurm:1", least_speed=0.95)
+    live.ask(api.SubmitJob("theirs", spec, servers=tuple(view.inventory.names[n] for n in free)))
+    live.wait(5)
+    assert live.cluster.plant.draws()[free].min() >= 5560 and live.power_mw() < 0.25
+
+
+@pytest.mark.parametrize(("speed", "level_w"), [(0.25, 2241), (0.95, 5567)])
+def test_a_granted_start_counts_at_its_floor_and_not_at_full_speed(speed, level_w):
+    live = LiveSite(sections=SLURM, jobs=(JobGroup("work", 10, pause="default"),))
+    start = api.ReserveStart("work", 2, pause="slice", least_speed=speed)
+    assert added_w(live, start) == pytest.approx(2 * (level_w - GPU.idle_w), rel=0.1)

@@ -84,6 +84,7 @@ class ClusterApi(Protocol):
         names: Sequence[str] = (),
         running: bool = False,
         scheduler: SchedulerName,
+        least_speed: float | None = None,
     ) -> Reservation: ...
 
 

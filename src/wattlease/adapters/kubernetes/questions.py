@@ -6,7 +6,8 @@ from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
-from wattlease.adapters.common.rules import Rule, WorkloadChooser
+from wattlease.adapters.common.grants import asked_floor
+from wattlease.adapters.common.rules import Rule, WorkloadChooser, highest_floor
 from wattlease.adapters.common.sharing import pulses_w
 from wattlease.adapters.kubernetes.tenants import PodFacts, Processors
 from wattlease.control.ramp_limit import largest_pulse_w
@@ -44,6 +45,7 @@ class PodShape(NamedTuple):
     most: Processors
     choice: NodeChoice
     is_hurried: bool
+    least_speed: float | None
 
 
 class StartQuestions:
@@ -64,9 +66,8 @@ class StartQuestions:
 
     def shape(self, facts: PodFacts) -> PodShape:
         terms = facts.rule.workload, facts.requested, facts.most, _node_choice(facts.pod)
-        # A question cannot name a floor, and a grant for full speed covers any.
-        is_hurried = facts.gang in self._hurried or facts.rule.least_speed is not None
-        return PodShape(facts.pod.metadata.namespace, *terms, is_hurried)
+        speed = facts.gang in self._hurried, facts.rule.least_speed
+        return PodShape(facts.pod.metadata.namespace, *terms, *speed)
 
     def request(self, gangs: list[list[PodFacts]]) -> ReserveStart | None:
         """Each pod counts as never sliced, on the kind of node where it would draw most.
@@ -78,9 +79,16 @@ class StartQuestions:
         if not (each := list(filter(None, map(self._at_worst, shapes)))):
             return None
         _, workload, _ = max(each)
-        nodes = len(self._reach_of(shapes))
+        reach = self._reach_of(shapes)
+        nodes = len(reach)
         if any(shape.is_hurried for shape in shapes):
             return ReserveStart(workload, min(len(pods), nodes), shares=True, full_speed=True)
+        if least_speed := highest_floor(shape.least_speed for shape in shapes):
+            # It binds all of a node, which has the hungriest of its pods' workloads.
+            kinds = {self._kinds[name][0] for name in reach}
+            may_have = [x for x in self._site.workloads if x.server_type in kinds]
+            floor = asked_floor(self._site, may_have, "never", least_speed)
+            return ReserveStart(servers=min(len(pods), nodes), shares=True, **floor._asdict())
         share = min(sum(share for *_, share in each), nodes) / len(pods)
         share = min(max(share, LEAST_SHARE), 1.0)
         return ReserveStart(workload, len(pods), shares=True, server_share=share)

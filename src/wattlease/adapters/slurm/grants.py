@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from wattlease.adapters.common.grants import REFUSALS_PER_PASS, is_granted
+from wattlease.adapters.common.grants import REFUSALS_PER_PASS, asked_floor, is_granted
 from wattlease.adapters.common.ports import ClusterApi, HoldSpan, LogPort
 from wattlease.adapters.slurm.full_speed import FullSpeed, could_meet
 from wattlease.adapters.slurm.limits import why_unlendable
@@ -26,6 +26,7 @@ class Question(NamedTuple):
     full_speed: bool
     names: tuple[str, ...] = ()
     running: bool = False
+    least_speed: float | None = None
 
     def exceeds(self, other: "Question") -> bool:
         alike = self._replace(servers=other.servers, for_s=other.for_s) == other
@@ -79,12 +80,19 @@ class StartGrants:
         if not specs:
             return None
         spec = max(specs, key=lambda spec: site.workload_named[spec.workload].busy_w)
-        # A question cannot name a floor, and a grant for full speed covers any.
-        full_speed = bool(why_unlendable(job, view) or self._rules.surest_speed(job))
+        full_speed = bool(why_unlendable(job, view))
         pausable = job.exclusive and self._registering and not full_speed
         pause = self._rules.surest_pause(job) if pausable else "never"
         for_s = view.policy.longest_run_s(job)
-        return Question(spec.workload, servers, pause, for_s, shares, full_speed)
+        question = Question(spec.workload, servers, pause, for_s, shares, full_speed)
+        if full_speed or not (least_speed := self._rules.surest_speed(job)):
+            return question
+        # A shared server is registered with the hungriest of its tenants' workloads.
+        own = {each.workload for each in specs}
+        may_have = [
+            x for x in site.workloads if x.server_type in kinds and (shares or x.name in own)
+        ]
+        return question._replace(**asked_floor(site, may_have, pause, least_speed)._asdict())
 
     def of_other_types(self, nodes: Collection[str]) -> set[str]:
         """The servers that a question about these nodes does not cover."""
@@ -204,11 +212,9 @@ class StartGrants:
         return Question(hungriest, len(kinds), "never", for_s, shares, full_speed)
 
     def _ask(self, question: Question, now: float) -> bool:
-        workload, servers, pause, for_s, shares, full_speed, names, running = question
-        limit_s = for_s if 0 < for_s < math.inf else None
-        request = ReserveStart(
-            workload, servers, pause, limit_s, shares, full_speed, names=names, running=running
-        )
+        terms = question._asdict()
+        for_s = terms.pop("for_s")
+        request = ReserveStart(time_limit_s=for_s if 0 < for_s < math.inf else None, **terms)
         granted = is_granted("slurm", request, self._cluster, self._log)
         if not granted:
             self._refused_at[question] = now

@@ -51,6 +51,7 @@ class Pausing(NamedTuple):
 class SlurmSettings(Struct, frozen=True, forbid_unknown_fields=True):
     default: Rule = Rule()
     partitions: dict[str, Rule] = field(default_factory=dict)
+    accounts: dict[str, Rule] = field(default_factory=dict)
     qos: dict[str, Rule] = field(default_factory=dict)
     comments: bool = True
     max_comment_weight: Weight | None = None
@@ -65,6 +66,7 @@ def slurm_settings(site: Site) -> SlurmSettings:
     servers_of(site, "slurm")
     rules = {"slurm.default": settings.default}
     rules |= {f"slurm.partitions.{name}": rule for name, rule in settings.partitions.items()}
+    rules |= {f"slurm.accounts.{name}": rule for name, rule in settings.accounts.items()}
     rules |= {f"slurm.qos.{name}": rule for name, rule in settings.qos.items()}
     check_workloads(rules, site)
     return settings
@@ -81,6 +83,8 @@ class JobRules:
     def __init__(self, site: Site, settings: SlurmSettings) -> None:
         self._site = site
         self._settings = settings
+        self._accounts = {name.lower(): rule for name, rule in settings.accounts.items()}
+        """Slurm folds the names of accounts to small letters."""
         self._counted: dict[str, Pausing] = {}
         """By handle: the most that a job has allowed since an event came to count on it."""
         self._counted_speed: dict[str, float] = {}
@@ -166,13 +170,14 @@ class JobRules:
 
     def _own_rule(self, job: QueueEntry) -> Rule:
         found = COMMENT.search(job.comment)
-        return self._kept_rule(job.partitions[:1], job.qos, found[0] if found else "")
+        return self._kept_rule(job.partitions[:1], job.account, job.qos, found[0] if found else "")
 
-    def _rule_of(self, partitions: tuple[str, ...], qos: str, comment: str) -> Rule:
+    def _rule_of(self, partitions: tuple[str, ...], account: str, qos: str, comment: str) -> Rule:
         settings = self._settings
         rule = settings.default
         for partition in partitions:
             rule = rule.under(settings.partitions.get(partition, Rule()))
+        rule = rule.under(self._accounts.get(account.lower(), Rule()))
         rule = rule.under(settings.qos.get(qos, Rule()))
         deepest = rule.least_run  # `KillWait` leaves a job its time to save in no deeper slices.
         rule = rule.under_owners(self._comment(comment).rule, settings.max_comment_weight)

@@ -67,6 +67,9 @@ def wanted_raises(
     worthwhile |= step_w > _stride_w(snapshot, at) - 1
     chosen = np.flatnonzero(worthwhile | ~snapshot.run[at] | snapshot.throttled[at])
     row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
+    # Another scheduler's job starts under the lowest cap, and is owed its least speed at once.
+    too_slow = snapshot.cap_w[at] < snapshot.allocations.least_w[at] - 1
+    worth[too_slow] += worth[~first[at]].max(initial=0)
     # A gang gains nothing until all its servers have risen, so they go together.
     job_worth = np.zeros(snapshot.units.count, worth.dtype)
     np.maximum.at(job_worth, row, worth)

@@ -167,9 +167,8 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         kind = inventory.site.workload_named[request.workload].server_type
         own = unused & inventory.scheduled_by(request.scheduler)
         fits = own & (inventory.type == inventory.type_index[kind])
-        spec = JobSpec(
-            request.workload, pause=request.pause, external="granted", full_speed=request.full_speed
-        )
+        speed = {"full_speed": request.full_speed, "least_speed": request.least_speed}
+        spec = replace(JobSpec(request.workload, pause=request.pause, external="granted"), **speed)
         end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
         index_of = inventory.site.index_of
         if named := sorted({index_of[name] for name in request.names if name in index_of}):
@@ -180,7 +179,7 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
         free = own & ~snapshot.has_job
         free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
         places = [free_ones[: request.servers]]
-        if request.shares and request.server_share:
+        if request.shares and request.server_share and not request.least_speed:
             tenants[request.scheduler, request.workload] += request.servers * request.server_share
         elif request.shares:
             hosts = np.flatnonzero((fits & (allocations.least_share < 1))[units.parts.heads])
