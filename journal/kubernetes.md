@@ -72,3 +72,18 @@ A gate can be added only as a pod is created. So a backlog from before the gate 
 With 20,000 placed pods and 50 changes a second, the adapter took 41% of its core before this and 44% after, one run each. Earlier runs had 37% and 43%, and one slow amendment of 8 s. A long backlog was not measured.
 
 The refusal also tells the adapter which pods have found a node, so it asks the leader only for those. The scheduler tries such a pod again within 10 s. A held pod of high priority can still preempt others before it is refused.
+
+## Pods of other namespaces
+
+Only the namespaces that had opted in were gated. A pod of any other that took half of a throttled node took that half out of a standing reserve, with default settings and no fault.
+
+| option | why, or why not |
+| --- | --- |
+| Set aside what such pods could take | Nothing bounds it but the free CPUs, and a pod with no limit also takes those that the throttle frees. There would be no offer left |
+| Set aside what each namespace's `ResourceQuota` allows | Few clusters have one in every namespace, and a new namespace has none |
+| Refuse their bindings, as for held pods | It needs no new right. But the adapter can list a pod only after it has seen it, and the scheduler binds sooner |
+| **Gate every namespace, but for those listed as `ungated`** | Chosen. Slurm's holds cover every user too |
+
+It costs two things. The adapter needs the right to patch every pod, which a policy narrows to removing our own gate. And with a promise standing and every adapter dead, a web service's new pod now waits like a batch job's.
+
+Gating everything showed one more fault. A pod whose selector matched no node of the site was counted as if it could land on any, even when it plainly matched nodes outside the site. It now needs no grant.

@@ -17,7 +17,8 @@ metadata:
   annotations: {kubernetes.io/service-account.name: adapter}
 ---
 # The gate is closed to the namespaces that the adapter lists here, under `namespaces`,
-# and to the waiting pods that it lists under `held`.
+# to every other unless `allBut` is empty or lists it, and to the waiting pods
+# that it lists under `held`.
 # For grace.yaml, it says under `least-run.NAMESPACE` how deep a namespace's throttle goes.
 apiVersion: v1
 kind: ConfigMap
@@ -59,7 +60,8 @@ metadata: {name: wattlease-read}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: wattlease-read}
 subjects: [{kind: ServiceAccount, name: adapter, namespace: wattlease}]
 ---
-# To let pods through the gate and raise Jobs' deadlines. Bind it in each namespace that opts in.
+# To let pods through the gate and raise Jobs' deadlines. A site that deletes the bindings
+# wattlease-ungate and wattlease-lend binds this instead, in each namespace that opts in.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: wattlease-opt-in}

@@ -1,4 +1,4 @@
-# Gives each new pod a scheduling gate, while the ConfigMap wattlease/gate lists its namespace.
+# Gives each new pod a scheduling gate, while the ConfigMap wattlease/gate is closed to its namespace.
 apiVersion: admissionregistration.k8s.io/v1beta1
 kind: MutatingAdmissionPolicy
 metadata: {name: wattlease-gate}
@@ -14,7 +14,10 @@ spec:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}
   matchConditions:
     - name: gate-is-closed
-      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+      expression: >-
+        request.namespace in params.?data.?namespaces.orValue('').split(' ')
+        || params.?data.?allBut.orValue('') != '' && !request.namespace.startsWith('kube-')
+        && !(request.namespace in params.data.allBut.split(' '))
     - name: is-no-system-pod
       expression: >-
         !object.spec.?priorityClassName.orValue('').startsWith('system-')
@@ -64,7 +67,10 @@ spec:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods, pods/resize], operations: [UPDATE]}
   matchConditions:
     - name: gate-is-closed
-      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+      expression: >-
+        request.namespace in params.?data.?namespaces.orValue('').split(' ')
+        || params.?data.?allBut.orValue('') != '' && !request.namespace.startsWith('kube-')
+        && !(request.namespace in params.data.allBut.split(' '))
     - name: is-not-the-adapter
       expression: request.userInfo.username != 'system:serviceaccount:wattlease:adapter'
   validations:
@@ -114,7 +120,10 @@ spec:
       - {apiGroups: [batch], apiVersions: [v1], resources: [cronjobs], operations: [UPDATE]}
   matchConditions:
     - name: gate-is-closed
-      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+      expression: >-
+        request.namespace in params.?data.?namespaces.orValue('').split(' ')
+        || params.?data.?allBut.orValue('') != '' && !request.namespace.startsWith('kube-')
+        && !(request.namespace in params.data.allBut.split(' '))
   validations:
     - message: a promise to the grid counts on slowing this CronJob's run, so wait until that is over
       expression: >-
@@ -145,7 +154,10 @@ spec:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods/binding, bindings], operations: [CREATE]}
   matchConditions:
     - name: gate-is-closed
-      expression: request.namespace in params.?data.?namespaces.orValue('').split(' ')
+      expression: >-
+        request.namespace in params.?data.?namespaces.orValue('').split(' ')
+        || params.?data.?allBut.orValue('') != '' && !request.namespace.startsWith('kube-')
+        && !(request.namespace in params.data.allBut.split(' '))
     - name: names-its-pods-uid
       expression: size(object.metadata.?uid.orValue('')) >= 13
   validations:
@@ -159,3 +171,47 @@ spec:
   policyName: wattlease-hold
   validationActions: [Deny]
   paramRef: {name: gate, namespace: wattlease, parameterNotFoundAction: Allow}
+---
+# The adapter's right to patch pods is for taking our own gate off, and for nothing else.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: wattlease-ungate}
+spec:
+  failurePolicy: Fail
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [UPDATE]}
+  matchConditions:
+    - name: from-the-adapter
+      expression: request.userInfo.username == 'system:serviceaccount:wattlease:adapter'
+  validations:
+    - message: the adapter may change nothing in a pod's spec but its own gate
+      expression: >-
+        dyn(object).spec.transformMap(key, it, key != 'schedulingGates', it)
+        == dyn(oldObject).spec.transformMap(key, it, key != 'schedulingGates', it)
+        && object.spec.?schedulingGates.orValue([]).filter(gate, gate.name != 'wattlease/power')
+        == oldObject.spec.?schedulingGates.orValue([]).filter(gate, gate.name != 'wattlease/power')
+    - message: the adapter may change nothing in a pod's metadata
+      expression: >-
+        ['labels', 'annotations', 'finalizers', 'ownerReferences'].all(key,
+        dyn(object).metadata[?key] == dyn(oldObject).metadata[?key])
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: wattlease-ungate}
+spec:
+  policyName: wattlease-ungate
+  validationActions: [Deny]
+---
+# A pod of any namespace could take power that has been promised, so any may have to be let through.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: wattlease-ungate}
+rules:
+  - {apiGroups: [""], resources: [pods], verbs: [patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: wattlease-ungate}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: wattlease-ungate}
+subjects: [{kind: ServiceAccount, name: adapter, namespace: wattlease}]

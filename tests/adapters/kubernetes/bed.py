@@ -72,8 +72,6 @@ def install(folder: Path) -> Path:
     """The manual's steps. Gives the adapter's kubeconfig, which has only the manifests' rights."""
     kubectl("apply", "--namespace=wattlease", "-f", str(REPOSITORY / "deploy/kubernetes"))
     kubectl("create", "namespace", NAMESPACE)
-    role = "--clusterrole=wattlease-opt-in", "--serviceaccount=wattlease:adapter"
-    kubectl("create", "rolebinding", "wattlease", *role)
     eventually(lambda: get("serviceaccounts")["items"])
     eventually(lambda: get("secret/adapter", "--namespace=wattlease").get("data"))
     manual = (REPOSITORY / "docs/kubernetes.md").read_text("utf-8")

@@ -87,8 +87,6 @@ class BothStory:
         site_file.write_text(sitefile.dumps(box.cluster.site), "utf-8")
         kubeconfig = install(folder)
         kubectl("create", "namespace", GOLD)
-        role = "--clusterrole=wattlease-opt-in", "--serviceaccount=wattlease:adapter"
-        kubectl("create", "rolebinding", "wattlease", *role, f"--namespace={GOLD}")
         eventually(lambda: get("serviceaccounts", f"--namespace={GOLD}")["items"])
         options = {"slurm": [], "kubernetes": [f"--kubeconfig={kubeconfig}"]}
         self._commands = [command_line(box, x, f"--site={site_file}", *options[x]) for x in options]

@@ -19,7 +19,8 @@ from wattlease.kube.client import KubeApi, KubeRefusalError
 from wattlease.kube.objects import KubeObject, Pod
 from wattlease.kube.pods import GANG_KEYS, has_bare_deadline, objection
 
-SITE = replace(site_with({}), sections={"kubernetes": {"namespaces": {"batch": {}}}})
+TABLE = {"namespaces": {"batch": {}}, "ungated": ["ingress"]}
+SITE = replace(site_with({}), sections={"kubernetes": TABLE})
 SLEEP = "sleep 9999"
 
 
@@ -55,6 +56,8 @@ class Rig:
 @pytest.fixture(scope="module")
 def installed(tmp_path_factory):
     kubeconfig = install(tmp_path_factory.mktemp("adapter"))
+    kubectl("create", "namespace", "ingress")
+    eventually(lambda: get("serviceaccounts", "--namespace=ingress")["items"])
     node = {"apiVersion": "v1", "kind": "Node", "metadata": {"name": "g1"}}
     create(node | {"status": {"allocatable": {"cpu": "4"}}})
     mirrors = KubeMirrors(KubeApi(kubeconfig))
@@ -175,14 +178,39 @@ def test_while_the_gate_is_closed_no_deletion_may_cut_a_sliced_pods_save_short(r
     assert eviction_refusal() is None
 
 
-def test_the_gate_spares_other_namespaces_and_system_pods_and_goes_with_the_booking(rig):
+def test_the_gate_spares_only_system_pods_and_ungated_namespaces_and_goes_with_the_booking(rig):
     rig.close_gate()
-    assert not gates_of_a_new_pod("--namespace=default")
+    assert gates_of_a_new_pod("--namespace=default")
+    for spared in ("ingress", "kube-public", "wattlease"):
+        assert not gates_of_a_new_pod(f"--namespace={spared}")
     assert not gates_of_a_new_pod(priorityClassName="system-node-critical")
     assert len(gates_of_a_new_pod(schedulingGates=[{"name": "theirs"}])) == 2
     rig.cluster.windows.clear()
     rig.until(lambda: not gates_of_a_new_pod())
-    assert rig.cluster.gate_open
+    assert rig.cluster.gate_open and not gates_of_a_new_pod("--namespace=default")
+
+
+def test_a_pod_of_another_namespace_waits_for_a_grant_and_the_adapter_may_only_ungate_it(rig):
+    rig.close_gate()
+    theirs = pod("theirs", pod_spec(SLEEP, schedulingGates=[{"name": "theirs"}]))
+    theirs["metadata"]["labels"] = {"app": "web"}
+    for manifest in (pod("outsider", pod_spec(SLEEP)), theirs):
+        create(manifest, "--namespace=default")
+    rig.until(lambda: rig.cluster.asked)
+    assert gates(get("pod/outsider", "--namespace=default"))
+    rig.cluster.grants = 1
+    rig.until(lambda: not gates(get("pod/outsider", "--namespace=default")))
+    rig.until(lambda: gates(get("pod/theirs", "--namespace=default")) == ["theirs"])
+    api, path = KubeApi(rig.kubeconfig), "/api/v1/namespaces/default/pods/theirs"
+    for change in (
+        {"spec": {"containers": [{"name": "main", "image": "other"}]}},
+        {"spec": {"schedulingGates": [{"name": "theirs", "$patch": "delete"}]}},
+        {"metadata": {"labels": {"app": "other"}}},
+        {"metadata": {"annotations": {"a": "b"}}},
+    ):
+        with pytest.raises(KubeRefusalError, match="the adapter may change nothing"):
+            api.patch(path, change)
+    kubectl("delete", "pods", "--all", "--force", "--namespace=default")
 
 
 def test_a_gang_is_let_through_whole(rig):
@@ -358,12 +386,12 @@ def test_a_new_pod_is_lent_the_time_to_answer_its_probes_unless_one_is_hasty(rig
     assert not objection(patient, 0.25) and "probe" in objection(hasty, 0.25)
 
 
-def test_the_adapter_has_no_right_to_secrets_or_to_other_namespaces_pods(rig):
+def test_the_adapter_has_no_right_to_secrets_or_to_more_of_a_pod_than_its_gate(rig):
     api = KubeApi(rig.kubeconfig)
     with pytest.raises(KubeRefusalError, match="403"):
         api.get("/api/v1/namespaces/wattlease/secrets/adapter", KubeObject)
     with pytest.raises(KubeRefusalError, match="403"):
-        api.patch("/api/v1/namespaces/default/pods/any", {})
+        api.patch("/api/v1/namespaces/default/pods/any/ephemeralcontainers", {})
 
 
 def test_without_its_policy_the_adapter_tells_the_leader_not_to_count_on_it(rig):

@@ -7,7 +7,7 @@ from tests.adapters.kubernetes.fakes import NODES, KubeWorld
 from tests.adapters.kubernetes.test_pods import owned
 from wattlease.adapters.kubernetes.tenants import Processors
 from wattlease.kube.client import KubeRefusalError
-from wattlease.kube.objects import BatchJob, CronJob
+from wattlease.kube.objects import BatchJob, CronJob, KubeNode
 
 FOUR_NODES_A_UNIT = 0.045
 """A ramp limit under which a gang on all five nodes is too large to slice."""
@@ -178,8 +178,10 @@ def test_such_a_pod_thaws_none_of_its_gang_while_it_waits_at_the_gate(clock):
     assert world.registrations() == before
 
 
-def test_such_a_pod_of_another_namespace_takes_no_node_that_a_promise_needs():
+def test_such_a_pod_of_an_ungated_namespace_takes_no_node_that_a_promise_needs():
     world = full_world()
+    world.site.sections["kubernetes"]["ungated"] = ["web"]
+    world.restart()
     world.arm_reserve()
     world.add("outsider", "g1", spec={"activeDeadlineSeconds": 60}, namespace="web")
     world.run(10)
@@ -187,6 +189,56 @@ def test_such_a_pod_of_another_namespace_takes_no_node_that_a_promise_needs():
     world.cluster.grants = 1
     world.run(20)
     assert world.specs()["g1"].full_speed and world.cluster.questions[-1].full_speed
+
+
+@pytest.mark.parametrize(
+    ("ungated", "all_but"), [([], "wattlease"), (["web"], "wattlease web"), ("others", "")]
+)
+def test_the_gate_closes_to_every_namespace_that_is_not_ungated(ungated, all_but):
+    world = KubeWorld()
+    world.site.sections["kubernetes"]["ungated"] = ungated
+    world.restart()
+    world.add("pending", spec={"schedulingGates": []}, namespace="web")
+    world.arm_reserve()
+    assert world.switch["allBut"] == all_but and bool(world.switch["held"]) == (not ungated)
+
+
+def test_a_pod_of_another_namespace_takes_no_power_until_it_has_a_grant():
+    world = KubeWorld()
+    world.add("large", "g1", 32)
+    world.arm_reserve()
+    before, world.cluster.grants = world.sliced_share(), 0
+    world.add("outsider", "", 32, namespace="web")
+    world.run(20)
+    assert world.gated() == {"outsider"} and world.sliced_share() == before > 0
+    assert world.cluster.questions[-1].share == 0.5
+    world.cluster.grants = 1
+    world.run(2)
+    assert not world.gated()
+
+
+def test_a_replacing_cronjobs_pod_of_another_namespace_is_granted_and_run_at_full_speed():
+    world = KubeWorld()
+    world.add("large", "g1", 56)
+    world.arm_reserve()
+    world.cluster.grants = 1
+    world.add("outsider", namespace="web", **cron_run(world, "Replace"))
+    world.run()
+    world.bind("outsider", "g1")
+    world.run(2)
+    assert world.cluster.questions[-1].full_speed and world.specs()["g1"].full_speed
+
+
+def test_a_pod_that_is_tied_to_nodes_outside_the_site_needs_no_grant():
+    world = KubeWorld()
+    node = {"metadata": {"name": "infra", "labels": {"host": "infra"}}}
+    world.nodes["infra"] = msgspec.convert(node, KubeNode)
+    world.arm_reserve()
+    world.cluster.grants = 0
+    for host in ("infra", "g1", "unheard-of"):
+        world.add(host, spec={"nodeSelector": {"host": host}}, namespace="web")
+    world.run(2)
+    assert world.gated() == {"g1", "unheard-of"}
 
 
 def test_a_new_adapter_takes_no_needed_node_for_a_deadline_from_before_the_policy():

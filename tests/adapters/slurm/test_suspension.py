@@ -3,6 +3,7 @@
 import pytest
 
 from tests.adapters.slurm.fakes import DAY_S, OVERTIME_S, World, policy
+from wattlease.adapters.slurm.parts import named_jobs
 
 ALL = "g1", "g2", "g3", "g4", "g5"
 BOOKED_S = 15 * 60 + 2 * OVERTIME_S
@@ -110,3 +111,19 @@ def test_a_job_that_a_booking_counts_on_keeps_its_measured_stop_through_a_suspen
         world.slurm.change("1", state=state)
         world.run(for_s)
     assert [view.id for view in world.cluster.live] == measured
+
+
+def test_a_job_that_was_suspended_for_another_can_be_throttled_once_it_has_resumed():
+    """It is registered anew, and a new job's throttle counts from its start."""
+    world = World()
+    world.slurm.add(1, "g1")
+    world.cluster.book(DAY_S, 60)
+    world.run(2)
+    world.slurm.change("1", state="SUSPENDED")
+    world.slurm.add(2, "g1", limit_min=10, runs_s=10)
+    world.run(15)
+    world.slurm.change("1", state="RUNNING")
+    world.run(2)
+    [view] = world.cluster.live
+    assert view.spec.pause == "slice" and named_jobs(view.spec) == ["1"]
+    assert not view.spec.tenants or view.spec.tenants.unsliced_share == 0

@@ -123,7 +123,7 @@ class PodPass:
     def _follow(self, now: float) -> None:
         mirrors, trying, servers = self._mirrors, self._faults.trying, self._site.index_of
         pods = [facts for facts in self._reader.read(mirrors.pods.current()) if not facts.system]
-        nodes = {x.metadata.name: x for x in mirrors.nodes.current() if x.metadata.name in servers}
+        nodes = {x.metadata.name: x for x in mirrors.nodes.current()}
         placed = [facts for facts in pods if facts.pod.spec.node_name in servers]
         unplaced = [facts for facts in pods if not facts.pod.spec.node_name]
         busy = tuple({facts.pod.spec.node_name for facts in placed})
@@ -131,7 +131,7 @@ class PodPass:
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
         jobs = mirrors.jobs.current()
-        ours = [facts for facts in pods if facts.opted_in or facts.pod.spec.node_name in servers]
+        ours = [facts for facts in pods if facts.gated or facts.pod.spec.node_name in servers]
         hurried = self._lend(TimedJobs(jobs, ours, waiting), busy, needed is not None, now)
         if needed is None or hurried is None:
             return

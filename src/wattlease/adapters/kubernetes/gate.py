@@ -1,6 +1,6 @@
 """The gate that keeps new pods from being scheduled, and the reports that tell the leader of it.
 
-An admission policy gives each new pod a scheduling gate while a ConfigMap lists its namespace. The
+An admission policy gives each new pod a scheduling gate while a ConfigMap covers its namespace. The
 API server does that by itself, so a closed gate stays closed when every adapter is dead.
 
 A pod that already exists cannot be gated. Those that have no node yet are *held* instead: the same
@@ -8,7 +8,7 @@ ConfigMap lists them, and another policy refuses to bind them to a node.
 """
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from wattlease.adapters.common.faults import Faults
@@ -22,6 +22,7 @@ from wattlease.model.ports import SchedulerError
 
 GATE = SchedulingGate("wattlease/power")
 SWITCH = f"/api/v1/namespaces/{HOME}/configmaps/gate"
+SETTING_KEYS = "namespaces", "allBut", "held"
 LEAST_RUN_KEYS = "least-run."
 HELD_CHARS, MOST_HELD = 13, 50_000
 """A held pod is listed by the start of its uid, so that this many fit in a ConfigMap's megabyte."""
@@ -42,15 +43,23 @@ def is_gated(pod: Pod) -> bool:
 
 
 class GateSetting(NamedTuple):
-    """The ConfigMap's two keys. With no namespace, the gate is open."""
+    """Three of the ConfigMap's keys. With the first two empty, the gate is open."""
 
     namespaces: str = ""
+    """Those that have opted in."""
+    all_but: str = ""
+    """Unless it is empty, every other namespace is gated too, but for these and `kube-*`."""
     held: str = ""
 
     @classmethod
-    def closed_to(cls, namespaces: Iterable[str], held_uids: Sequence[str]) -> "GateSetting":
+    def closed(cls, settings: KubernetesSettings, held_uids: Sequence[str]) -> "GateSetting":
+        spared = () if settings.ungated == "others" else (HOME, *settings.ungated)
         held = (uid[:HELD_CHARS] for uid in held_uids[:MOST_HELD])
-        return cls(" ".join(sorted(namespaces)), " ".join(held))
+        return cls(" ".join(sorted(settings.namespaces)), " ".join(spared), " ".join(held))
+
+    @property
+    def closed_to(self) -> tuple[str, str]:
+        return self.namespaces, self.all_but
 
 
 class PodGate:
@@ -95,10 +104,10 @@ class PodGate:
 
     def read(self) -> GateSetting:
         data = self._api.get(SWITCH, ConfigMap).data
-        return GateSetting(data.get("namespaces", ""), data.get("held", ""))
+        return GateSetting(*(data.get(key, "") for key in SETTING_KEYS))
 
     def write(self, setting: GateSetting) -> None:
-        self._api.patch(SWITCH, {"data": setting._asdict()})
+        self._api.patch(SWITCH, {"data": dict(zip(SETTING_KEYS, setting, strict=True))})
 
     def tell_policies(self, settings: KubernetesSettings, installed: str) -> None:
         """Note how deep each namespace's slices go.
@@ -161,7 +170,7 @@ class GateKeeper:
         self, gate: PodGate, settings: KubernetesSettings, cluster: ClusterApi, faults: Faults
     ) -> None:
         self._gate, self._cluster, self._faults = gate, cluster, faults
-        self._namespaces = set(settings.namespaces)
+        self._settings = settings
         self._fresh_s = settings.poll_s + LONGEST_PASS_S
         self.is_closed = False
         self._held: frozenset[str] | None = frozenset()
@@ -182,8 +191,8 @@ class GateKeeper:
                     self._report(survey, False, now)
 
     def _keep(self, survey: PodSurvey, now: float) -> None:
-        found, wanted = self._gate.read(), GateSetting.closed_to(self._namespaces, survey.held)
-        self.is_closed = closed = found.namespaces == wanted.namespaces
+        found, wanted = self._gate.read(), GateSetting.closed(self._settings, survey.held)
+        self.is_closed = closed = found.closed_to == wanted.closed_to
         if closed and found != wanted:  # First, since this must not wait for a leader.
             self._gate.write(wanted)
         self._gate.prove()
@@ -196,7 +205,9 @@ class GateKeeper:
                 self._faults.log("gate_closed")
                 self._report(survey, True, now)
         # The leader is told first, so that it never accepts on the word of a gate that has gone.
-        elif found.namespaces and not survey.has_backlog and not self._report(survey, False, now):
+        elif (
+            any(found.closed_to) and not survey.has_backlog and not self._report(survey, False, now)
+        ):
             self._gate.write(GateSetting())
             self._faults.log("gate_opened")
 

@@ -58,7 +58,7 @@ class StartQuestions:
         started: list[PodFacts],
         hurried: Collection[str],
     ) -> None:
-        """`started` have one of these nodes, or a grant. `hurried` gangs must not be slowed."""
+        """`started` have a node of the site, or a grant. `hurried` gangs must not be slowed."""
         self._site, self._nodes, self._started, self._hurried = site, nodes, started, hurried
         self._workloads = WorkloadChooser(site)
         self._reaches: dict[NodeChoice, list[str]] = {}
@@ -130,13 +130,14 @@ class StartQuestions:
         return {
             name: (servers[index_of[name]].type, Processors.of(node.status.allocatable))
             for name, node in self._nodes.items()
+            if name in index_of
         }
 
     def _reach_of(self, shapes: list[PodShape]) -> set[str]:
         return {name for choice in {x.choice for x in shapes} for name in self._reach(choice)}
 
     def _reach(self, choice: NodeChoice) -> list[str]:
-        """If no node matches, any may be given the labels at any moment."""
+        """Of the site's nodes. If none in the cluster matches, any may yet be given the labels."""
 
         def matches(node: KubeNode) -> bool:
             has = node.metadata.labels | {NAME_FIELD: node.metadata.name}
@@ -144,7 +145,7 @@ class StartQuestions:
 
         if choice not in self._reaches:
             matching = [name for name, node in self._nodes.items() if matches(node)]
-            self._reaches[choice] = matching or list(self._nodes)
+            self._reaches[choice] = [x for x in matching or self._nodes if x in self._kinds]
         return self._reaches[choice]
 
     def _at_worst(self, shape: PodShape) -> tuple[float, str, float] | None:

@@ -1,6 +1,6 @@
 """The site file's `[kubernetes]` table, and the annotations by which a pod departs from it."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -19,7 +19,9 @@ Namespace = Annotated[str, Meta(pattern=r"^[a-z0-9]([-a-z0-9]{0,61}[a-z0-9])?\Z"
 
 class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
     namespaces: dict[Namespace, Rule] = field(default_factory=dict)
-    """Those that opt in. No pod of any other is sliced or gated."""
+    """Those that opt in. No pod of any other is throttled."""
+    ungated: tuple[Namespace, ...] | Literal["others"] = ()
+    """Those whose pods start with no grant, and so may take power that has been promised."""
     default: Rule = Rule()
     max_annotation_weight: Weight | None = None
     """Users write annotations. Unless this is set, one can only lower its pod's weight."""
@@ -33,13 +35,24 @@ class KubernetesSettings(Struct, frozen=True, forbid_unknown_fields=True):
     servers: str | None = None
     """Host ranges. By default it has every server that the other scheduler's table leaves."""
 
+    def gates(self, namespace: str) -> bool:
+        """The policies in `gate.yaml` say the same, from the two lists that they are given."""
+        spared = self.ungated == "others" or namespace in self.ungated or _is_system(namespace)
+        return namespace in self.namespaces or not spared
+
+
+def _is_system(namespace: str) -> bool:
+    return namespace == HOME or namespace.startswith("kube-")
+
 
 def kubernetes_settings(site: Site) -> KubernetesSettings:
     settings = section(site, "kubernetes", KubernetesSettings) or KubernetesSettings()
     servers_of(site, "kubernetes")
     for name in settings.namespaces:
-        if name == HOME or name.startswith("kube-"):
+        if _is_system(name):
             raise ValueError(f"kubernetes.namespaces.{name}: a system namespace cannot opt in")
+        if settings.ungated != "others" and name in settings.ungated:
+            raise ValueError(f"kubernetes.ungated: {name} has opted in, so its pods need grants")
     rules = {f"kubernetes.namespaces.{name}": rule for name, rule in settings.namespaces.items()}
     check_workloads({"kubernetes.default": settings.default, **rules}, site)
     return settings

@@ -36,7 +36,7 @@ class PodStarts:
         """Those that have no grant and are past our gate, or are about to be handed on."""
         self._granted_at = {x: at for x, at in self._granted_at.items() if now < at + TO_BIND_S}
         self._failed = {x: self._failed[x] for x in map(_uid, unplaced) if x in self._failed}
-        loose = [facts for facts in unplaced if facts.opted_in and not is_gated(facts.pod)]
+        loose = [facts for facts in unplaced if facts.gated and not is_gated(facts.pod)]
         to_hand_on = list(filter(_has_other_gates_too, unplaced))
         loose += to_hand_on[: max(MOST_HELD // 2 - len(loose), 0)]
         return [facts for facts in loose if _uid(facts) not in self._granted_at]

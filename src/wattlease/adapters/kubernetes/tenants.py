@@ -61,7 +61,8 @@ class PodFacts(NamedTuple):
     gang: str
     rule: Rule
     system: bool
-    opted_in: bool
+    gated: bool
+    """While the gate is closed, it starts only with a grant."""
     objection: str | None
     has_begun: bool
     requested: Processors
@@ -102,7 +103,8 @@ class PodReader:
             limited = Processors(math.inf, math.inf)
         sizes = requested, requested if system else limited
         gang, begun = pods.gang_of(pod), pods.has_begun(pod)
-        return PodFacts(pod, gang, rule, system, opted_in, why, begun, *sizes)
+        gated = self._settings.gates(pod.metadata.namespace) and not system
+        return PodFacts(pod, gang, rule, system, gated, why, begun, *sizes)
 
     def _rule(self, pod: Pod) -> tuple[Rule, str | None]:
         """With the reason why it may not be sliced, if there is one."""
@@ -149,7 +151,7 @@ class NodeTenants:
     ) -> list[JobPart]:
         """`hurried` gangs run against a clock that cannot be put back, and so must not be slowed.
 
-        The nodes in `kept` are thawed only for such a gang that has opted in, and so had a grant.
+        The nodes in `kept` are thawed only for such a gang that was gated, and so had a grant.
         """
         self._note_starting(placed, now)
         if self._from_before is None:
@@ -169,7 +171,7 @@ class NodeTenants:
                 continue  # A stop that was measured now would show nothing. Its grant covers it.
             shares = {node: facts.most.share_of(nodes.get(node, UNKNOWN_NODE))}
             team = "" if facts.system else facts.pod.metadata.namespace
-            was_granted = facts.opted_in and gang not in self._from_before
+            was_granted = facts.gated and gang not in self._from_before
             full_speed = gang in hurried and (was_granted or node not in kept or node in freed)
             terms = facts.rule, weight, sliceable, full_speed, team, facts.most.gpus > 0
             tenants.append(Tenant(uid, gang, shares, *terms))
