@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from wattlease.model import leases
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
 from wattlease.control.servers.asked_saves import AskedSaves
