@@ -10,6 +10,7 @@ from wattlease.model import leases, tasks
 from wattlease.model.copies import Sync, Synced
 from wattlease.model.jobs import Shard
 from wattlease.model.leases import Digest, Grant, Phase
+from wattlease.model.lever import SLOPE_S
 from wattlease.model.release import THIS
 
 SHARD = 100, bytes(32)
@@ -20,7 +21,8 @@ TIMED_S = 2.5, 7.5
 
 
 class ArrayServers:
-    def __init__(self, genesis, seed, now=0.0):
+    def __init__(self, genesis, seed, now=0.0, cold=False):
+        """`cold` servers start at their lowest caps, and know nothing of their jobs."""
         self.site = site = genesis.site
         self._rng = rng = np.random.default_rng(seed)
         count, kinds = len(site.servers), [site.type_named[x.type] for x in site.servers]
@@ -38,7 +40,12 @@ class ArrayServers:
         rows["flags"], rows["build"] = leases.LEASED | leases.RUN * (rows["token"] > 0), THIS.build
         rows["want_w"] = self._jobs[0] * rng.normal(1, 0.005, count)
         rows["peak_w"], rows["watched_s"] = rows["want_w"] * (1 + self._jobs[1]), 600
+        self._wants_w, self._peak_w = rows["want_w"].copy(), rows["cap_w"].copy()
+        if cold:
+            rows["cap_w"] = self._least_w
+            rows["want_w"] = rows["peak_w"] = rows["watched_s"] = 0
         self._from_w, self._changed_at = rows["cap_w"].copy(), np.full(count, -1e9)
+        self._sloped_from_w, self._sloped_at = rows["cap_w"].copy(), np.full(count, -1e9)
         self._throttled_at = np.full(count, -1e9)
         self._renews_at = now + rng.random(count)
         self.cut = np.zeros(count, bool)
@@ -65,15 +72,29 @@ class ArrayServers:
     def draw_w(self, at, now):
         busy_w, swing, period_s, swing_phase = self._jobs[:, at]
         want_w = busy_w * (1 + swing * np.where((now / period_s + swing_phase) % 1 < 0.5, 1, -1))
-        left = np.clip(1 - (now - self._changed_at[at]) / self.site.ratings.cap_settle_s, 0, 1)
         level_w, idle_w, least_w = self.rows["cap_w"][at], self._idle_w[at], self._least_w[at]
-        cap_w = np.maximum(level_w, least_w)
-        cap_w += (self._from_w[at] - cap_w) * left
+        cap_w = self._cap_w(at, now)
+        left = np.clip(1 - (now - self._sloped_at[at]) / SLOPE_S, 0, 1)
+        level_w = level_w - np.maximum(level_w - self._sloped_from_w[at], 0) * left
         share = np.minimum((level_w - idle_w) / (least_w - idle_w), 1)
         # As by a perfect dip, a throttle gives at once what its cap has yet to give.
         cap_w = np.where(share < 1, least_w, cap_w)
         share *= self.rows["flags"][at] & leases.RUN != 0
         return idle_w + share * np.maximum(np.minimum(want_w, cap_w) - idle_w, 0)
+
+    def _cap_w(self, at, now):
+        left = np.clip(1 - (now - self._changed_at[at]) / self.site.ratings.cap_settle_s, 0, 1)
+        cap_w = np.maximum(self.rows["cap_w"][at], self._least_w[at])
+        return cap_w + (self._from_w[at] - cap_w) * left
+
+    def _learn(self, at, now):
+        """What its job wants shows once no cap holds a server down."""
+        rows, free_s = self.rows, now - self._changed_at[at] - self.site.ratings.cap_check_s
+        free = (rows["cap_w"][at] >= self._peak_w[at]) & (free_s > 0)
+        at, free_s = at[free], free_s[free]
+        rows["want_w"][at] = self._wants_w[at]
+        rows["peak_w"][at] = self._wants_w[at] * (1 + self._jobs[1, at])
+        rows["watched_s"][at] = np.maximum(rows["watched_s"][at], np.minimum(free_s, 600))
 
     def report(self, servers, asked, own, now):
         """The rows of those that are asked, or due to renew."""
@@ -81,6 +102,7 @@ class ArrayServers:
         renew_s, late_s = self.site.timing.renew_s, now - self._renews_at[at]
         self._renews_at[at] += (late_s >= 0) * (late_s // renew_s + 1) * renew_s
         self.rows["counter"][at] += 1
+        self._learn(at, now)
         rows, throttled_s = self.rows[at], now - self._throttled_at[at]
         noise = self._rng.normal(1, self.site.ratings.meter_noise, len(at))
         rows["heard"], rows["speed"] = now, -1
@@ -105,10 +127,17 @@ class ArrayServers:
         run = table["run"] & (was["token"] > 0) & (rises | (was["flags"] & leases.RUN != 0))
         flags = leases.LEASED | leases.RUN * run
         changed = at[(cap_w != was["cap_w"]) | (flags != was["flags"])]
-        self._from_w[changed] = np.maximum(self.rows["cap_w"], self._least_w)[changed]
-        self._changed_at[changed], least_w = now, self._least_w[at]
+        least_w = self._least_w[at]
+        capped = at[np.maximum(cap_w, least_w) != np.maximum(was["cap_w"], least_w)]
+        most_w = np.maximum(self._jobs[0, capped] * (1 + self._jobs[1, capped]), 1)
+        falls = np.maximum(cap_w, least_w)[np.isin(at, capped)] < most_w
+        from_w = self._cap_w(capped, now)
+        self._from_w[capped] = np.where(falls, np.minimum(from_w, most_w), from_w)
+        self._changed_at[capped] = now
+        sloped = at[(cap_w > was["cap_w"]) & (was["cap_w"] < least_w)]
+        self._sloped_from_w[sloped], self._sloped_at[sloped] = self.rows["cap_w"][sloped], now
         self._throttled_at[at[(cap_w < least_w) & (was["cap_w"] >= least_w)]] = now
-        self.rows["version"][changed] += 1
+        self.rows["version"][np.union1d(changed, at[rises])] += 1
         self.rows["cap_w"][at], self.rows["flags"][at] = cap_w, flags
         self.rows["term"][at], self.rows["sequence"][at] = term, table["sequence"]
 

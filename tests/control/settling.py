@@ -11,5 +11,6 @@ def settle(world, cluster, at_least_s=0):
     while world.now < min(max(busy_at + BASELINE_S + 1, began + at_least_s), began + LONGEST_S):
         world.run_for(0.5)
         leader = (host := cluster.leader()) and host.core.leader
-        if not leader or leader.probes.busy or leader.ramp.waiting:
+        scouting = leader and leader.smoother.is_scouting(host.clock.read())
+        if not leader or leader.probes.busy or leader.ramp.waiting or scouting:
             busy_at = world.now

@@ -14,6 +14,8 @@ from wattlease.model.timing import NEVER
 
 USABLE = 0.95
 """Of the ramp limit. The rest covers what estimates miss."""
+LEAST = 0.2
+"""Jobs come back at this share of the limit even if their own swings could fill it."""
 LARGE_SWING = 0.3
 """Of the ramp limit. A job that moves by more at once is worth treating by itself."""
 SWINGS_SHARE = 0.5
@@ -72,6 +74,11 @@ def largest_dip_w(site: Site) -> float:
 def largest_step_w(site: Site) -> float:
     """The most that can come back at once, if nothing else rises."""
     return min(window.limit_w for window in windows(site))
+
+
+def least_step_w(site: Site) -> float:
+    """What may come back in a second, even if jobs' own swings could fill the limit."""
+    return LEAST * largest_step_w(site)
 
 
 def largest_pulse_w(site: Site) -> float:

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease.control.ramp.book import RampBook
-from wattlease.control.ramp.claims import Cause, Course, RiseClaims, StandingClaims, Swings
+from wattlease.control.ramp.claims import Cause, Course, RiseClaims, StandingClaims
+from wattlease.control.swing_sums import Swings
 from wattlease.model import api
 from wattlease.model.site import ServerType, Site
 from wattlease.model.timing import Ratings

@@ -10,7 +10,8 @@ from tests.control.live import LiveSite
 from tests.control.power.test_ramp import quiet_book, steepest_w, take
 from tests.lab.backends.simulated.sites import GPU, WORK
 from wattlease import control
-from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, Swings
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims
+from wattlease.control.swing_sums import Swings
 from wattlease.model import api
 from wattlease.model.tasks import Save
 from wattlease_lab.scenario.schema import JobGroup

@@ -34,7 +34,8 @@ class Recovery:
             self.power_w += count * 2000 * np.clip((self._times - now - late_s) / takes_s, 0, 1)
 
     def next_round_at(self, now, course):
-        return self._book.best_moment(2000.0 * (np.arange(len(Course)) == course), now, now + 0.2)
+        refused_w = 2000.0 * (np.arange(len(Course)) == course)
+        return self._book.best_moment(refused_w, now, now + 0.2) or now + 0.2
 
     @property
     def steepest_w(self):

@@ -71,7 +71,8 @@ class Planner:
     """The units as they will be at `at`, under limits on `scopes`, as if those `gone` had left.
 
     Units on `spared` servers must run in order to be parked, so they are the last to be paused.
-    The public arrays are by unit, and the others by part.
+    No unit is planned above its `most_cap_w`. The public arrays are by unit, and the others by
+    part.
     """
 
     def __init__(
@@ -81,6 +82,7 @@ class Planner:
         scopes: Collection[int],
         gone: Mask | None = None,
         spared: Mask | None = None,
+        most_cap_w: Floats | None = None,
     ) -> None:
         units, heads = view.units, view.units.parts.heads
         self._view, self._units, self._at, self._scopes = view, units, at, list(set(scopes))
@@ -93,6 +95,8 @@ class Planner:
         self._least = self._share_at(view.least_cap_w[heads])
         self._free = self._free_shares()
         self._most = np.minimum(self._most_shares(), self._free)
+        if most_cap_w is not None:
+            self._most = np.minimum(self._most, self._share_at(most_cap_w[heads]))
         self._stops = units.pausable | (units.tally(~view.draws.still) == 0)
         """At its floor it does not run: it is frozen, or its launch waits."""
         share = np.where(units.tally(view.throttles) > 0, units.least_share, 1)

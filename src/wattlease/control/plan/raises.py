@@ -5,7 +5,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control import ramp_limit
-from wattlease.control.arrays import Floats, Ints, Mask, between, excess, ranked, select, sum_by
+from wattlease.control.arrays import (
+    Floats,
+    Ints,
+    Mask,
+    between,
+    enough,
+    excess,
+    ranked,
+    select,
+    sum_by,
+)
 from wattlease.control.plan.launches import half_launched, unlaunched
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -15,10 +25,16 @@ from wattlease.model.lever import SLOPE_S, SLOPE_STEPS
 
 MISJUDGED = 1.03
 """A job may want this much more than its measured peak, and a raise is charged for that."""
+OVERSTATED = 0.08
+"""Until it is measured, a job may want this much less than it declared, and not yet show that."""
+PIONEERS, PIONEERS_FALL = 12, 0.2
+"""So many servers of a type are enough to time its caps, if those can take this share of a draw."""
+LARGEST_PIONEER = 128
+"""Of servers. A larger job would free a swing that costs more of the ramp than timing wins."""
 SMALL = 0.1
 """Of the ramp limit. Raises of this size waste little of it, though each is granted whole."""
-SLOPES_SHARE = 0.9
-"""Of the ramp's room: the most that one job's slope takes, so that its next can follow at once."""
+STRIDE_SHARE = 0.9
+"""Of the ramp's room: the most that one job's raise takes, so that it need not wait for all."""
 LEAST_STRIDE_W = 5.0
 """Caps that differ by a watt count as the same."""
 
@@ -46,8 +62,36 @@ def light_phase_w(snapshot: SiteSnapshot) -> Floats:
     """By server: under a cap this low its job does not swing, though its meter may read high."""
     misread = snapshot.ratings.meter_bias + snapshot.ratings.meter_noise
     light_w = snapshot.likely.high_w - snapshot.step_w
+    light_w *= select(snapshot.measured, 1.0, 1 - OVERSTATED)
     light_w[snapshot.smoothed.servers] = snapshot.smoothed.trough_w
     return light_w * (1 - misread)
+
+
+def pioneers(snapshot: SiteSnapshot) -> Mask:
+    """The smallest jobs on each type whose caps are untimed, and so have half of the ramp's pace.
+
+    Caps are timed on jobs that have been seen with none, so these jobs are raised before the rest.
+    """
+    inventory, units = snapshot.inventory, snapshot.units
+    if not inventory.untimed.any():
+        return inventory.untimed
+    telling = snapshot.least_cap_w < snapshot.likely.low_w * (1 - PIONEERS_FALL)
+    telling &= inventory.untimed & snapshot.controlled & snapshot.run & ~snapshot.throttled
+    rows = np.flatnonzero((units.tally(~telling) == 0) & (units.size <= LARGEST_PIONEER))
+    rows, chosen = rows[np.argsort(units.size[rows], kind="stable")], np.zeros(units.count, bool)
+    types = inventory.type[units.heads[rows]]
+    for kind in np.unique(types).tolist():
+        its = rows[types == kind]
+        chosen[its[: enough(units.size[its], PIONEERS)]] = True
+    return units.servers(chosen)
+
+
+def swing_lifted_w(snapshot: SiteSnapshot, raises: Raises) -> Floats:
+    """For each raise of a cap: the part of its `slow_w` that is a swing about the job's mean."""
+    at = raises.servers
+    low_w, high_w = snapshot.draws.low_w[at], snapshot.draws.high_w[at]
+    lifted_w = between(raises.cap_w, low_w, high_w) - between(snapshot.cap_w[at], low_w, high_w)
+    return np.minimum(excess(lifted_w), raises.slow_w) / 2
 
 
 def wanted_raises(
@@ -64,7 +108,7 @@ def wanted_raises(
     raises = _next_steps(snapshot, at, _goals_w(snapshot, at, plan), room_w)
     step_w = raises.cap_w - snapshot.cap_w[at]
     worthwhile = (step_w > 1) & _is_worth_an_order(snapshot, plan, fine, at, step_w)
-    worthwhile |= step_w > _stride_w(snapshot, at) - 1
+    worthwhile |= step_w > _stride_w(snapshot, at, room_w) - 1
     chosen = np.flatnonzero(worthwhile | ~snapshot.run[at] | snapshot.throttled[at])
     row, worth = snapshot.units.row[at], _worth(snapshot, raises, first)
     # A gang gains nothing until all its servers have risen, so they go together.
@@ -141,7 +185,7 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float)
     # Only a reading from after that shows whether the job has come to want more.
     above = _is_settled(snapshot, at) & snapshot.verified[at] & (from_w >= most_w - 1)
     step_w = select(above, goal_w, between(most_w, from_w, np.maximum(goal_w, from_w)))
-    furthest_w = from_w + _stride_w(snapshot, at)
+    furthest_w = from_w + _stride_w(snapshot, at, room_w)
     step_w = select(np.minimum(step_w, most_w) > furthest_w, furthest_w, step_w)
     # An agent lifts any raise to the lowest cap, which a new site file may have put above its own.
     cap_w = np.maximum(select(resumes, from_w, step_w), inventory.min_cap_w[at])
@@ -150,7 +194,7 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float)
     if (throttled := snapshot.throttled[at]).any():
         span_w = _unthrottled_w(snapshot, at) - draws.idle_w
         size = snapshot.units.size[snapshot.units.row[at]].astype(np.float32)
-        job_w = min(SLOPES_SHARE * room_w * SLOPE_S, ramp_limit.usual_move_w(inventory.site))
+        job_w = min(STRIDE_SHARE * room_w * SLOPE_S, ramp_limit.usual_move_w(inventory.site))
         stride = np.maximum(job_w / size, LEAST_STRIDE_W) / span_w.clip(1)
         sloped_w = np.minimum(np.ceil(draws.order_w(draws.share(from_w) + stride)), draws.knee_w)
         cap_w = select(throttled, between(goal_w, from_w, sloped_w), cap_w)
@@ -165,7 +209,7 @@ def _next_steps(snapshot: SiteSnapshot, at: Ints, goal_w: Floats, room_w: float)
     return Raises(at, cap_w, draws.running_w(cap_w) - was_w, quick_w, slow_w, slope_w)
 
 
-def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
+def _stride_w(snapshot: SiteSnapshot, at: Ints, room_w: float) -> Floats:
     """The most that each one's cap may rise at a time, so that its whole gang's rise fits the ramp.
 
     A gang runs at the pace of its slowest server. If some of its caps were lifted all the way
@@ -178,7 +222,9 @@ def _stride_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
     size = units.size - np.bincount(units.row[staying], minlength=units.count)
     size = size[units.row[at]].clip(1).astype(np.float32)
     site = snapshot.inventory.site
-    step_w = min(ramp_limit.step_beside_w(site, 0), ramp_limit.usual_move_w(site))
+    # A cap takes two seconds or so, so even the least room has space for twice itself.
+    step_w = STRIDE_SHARE * max(room_w, 2 * ramp_limit.least_step_w(site))
+    step_w = min(step_w, ramp_limit.usual_move_w(site))
     return np.maximum(step_w / size, LEAST_STRIDE_W)
 
 
@@ -196,24 +242,23 @@ def _most_wanted_w(snapshot: SiteSnapshot, at: Ints) -> Floats:
 
 
 def _goals_w(snapshot: SiteSnapshot, at: Ints, plan: Plan) -> Floats:
-    """The plan's caps. While many wait, though, each stops first at what its job is sure to draw.
+    """The plan's caps. While many wait, though, each stops first at the top of its job's swing.
 
-    Up to there, each watt that it claims in the ramp is a watt that comes back. The rest of the way
-    is claimed for a swing's top and for what estimates miss, and mostly goes unused. A server that
+    The rest of the way is claimed for what estimates miss, and mostly goes unused. A server that
     is large beside the limit has to wait for each turn, so it takes only one.
     """
     site, goal_w, cap_w = snapshot.inventory.site, plan.cap_w[at], snapshot.cap_w[at]
     if not (stops := snapshot.measured[at] & ~plan.priced[at]).any():
         return goal_w
     from_w = select(snapshot.run[at], cap_w, snapshot.inventory.idle_w[at])
+    top_w = snapshot.likely.high_w[at]
     wanted_w = excess(np.minimum(goal_w, snapshot.draws.high_w[at] * MISJUDGED) - from_w)
-    # With less to raise, the ramp would run out of work before the first steps had settled.
-    if wanted_w.sum() < ramp_limit.top_pace_w_per_s(site) * snapshot.ratings.cap_check_s:
+    # With under a second's worth to raise, nothing waits long behind what goes unused.
+    if wanted_w.sum() < ramp_limit.top_pace_w_per_s(site):
         return goal_w
-    sure_w = snapshot.likely.low_w[at]
     stops &= wanted_w < SMALL * ramp_limit.largest_step_w(site)
-    stops &= sure_w - cap_w > WORTH_AN_ORDER * sure_w
-    return select(stops, np.minimum(sure_w, goal_w), goal_w)
+    stops &= top_w - cap_w > WORTH_AN_ORDER * top_w
+    return select(stops, np.minimum(top_w, goal_w), goal_w)
 
 
 def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:
@@ -225,7 +270,8 @@ def _worth(snapshot: SiteSnapshot, raises: Raises, first: Mask) -> Floats:
     curves = snapshot.profiles.speed_curves(allocations, at)
     worth = allocations.weight[at] * curves.speed_for_share(share) / (high_w - idle_w)
     capped = snapshot.run[at] & ~snapshot.throttled[at]
-    used = (raises.level_w + 1) / (raises.slow_w + 1)
+    used = (raises.level_w + 1) / (raises.slow_w - swing_lifted_w(snapshot, raises) + 1)
+    worth *= 1 + 1e3 * pioneers(snapshot)[at]
     return worth * select(
         capped, curves.exponent(share) * used, 1 + 1e6 * (first[at] & ~snapshot.run[at])
     )

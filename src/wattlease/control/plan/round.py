@@ -23,7 +23,7 @@ from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.plan.slow_caps import with_slow_caps_working
-from wattlease.control.plan.steadying import steadied_caps_w, steadied_servers
+from wattlease.control.plan.steadying import is_ending, steadied_caps_w, steadied_servers
 from wattlease.control.plan.turn_room import (
     room_to_resume_w,
     with_room_to_resume,
@@ -34,6 +34,9 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.pieces import Pieces, at_once
+
+SLIGHTLY_OVER = 1.005
+"""A cap that is within this of a job's light phase holds its swing down well enough."""
 
 
 class ParkingNeeds(NamedTuple):
@@ -54,13 +57,13 @@ class Carried(NamedTuple):
     probed_since: Floats
     """By workload: when one of its jobs was first capped, to learn how much that slows it."""
     chosen: ChosenPlan | None
-    steadied: Mask | None = None
+    steadied: Mask
     """By server: its swing is held down, so that others come back sooner."""
 
     @classmethod
     def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
         never_probed = np.full(len(inventory.site.workloads) + 1, NEVER)
-        return cls(now, {}, never_probed, None)
+        return cls(now, {}, never_probed, None, np.zeros(inventory.count, bool))
 
 
 @dataclass(frozen=True)
@@ -116,11 +119,13 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
     spared = parking.spared | launching | view.turns.running
-    course = _course(given, spared)
+    if ending := is_ending(given.limits, view):
+        given = replace(given, carried=_ahead_of_the_return(given))
+    course = _course(given, spared, ending)
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
-    course = _with_swings_held(view, course, shed)
+    course = _with_swings_held(given, course, shed, ending)
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(each, spared)
@@ -156,7 +161,17 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     return RoundPlan(falls, backstops, rises, over, holding, carried)
 
 
-def _course(given: PlanInput, spared: Mask) -> _Course:
+def _ahead_of_the_return(given: PlanInput) -> Carried:
+    """Choose the swings to hold early, so that their caps have settled when the window ends."""
+    view, carried = given.view, given.carried
+    if carried.steadied.any():
+        return carried
+    limited = np.any([view.inventory.within(limit.scope) for limit in given.limits], axis=0)
+    steadied = steadied_servers(view, Plan.unlimited(view), carried.steadied, limited)
+    return carried._replace(steadied=steadied, chosen=None) if steadied.any() else carried
+
+
+def _course(given: PlanInput, spared: Mask, ending: bool) -> _Course:
     view, carried, chosen = given.view, given.carried, given.carried.chosen
     present = [
         levels(limit, view, credit_j=carried.credits_j.get(limit.identity, 0.0))
@@ -164,7 +179,8 @@ def _course(given: PlanInput, spared: Mask) -> _Course:
         if not is_out_of_reach(limit, view)
     ]
     at = min((each.at for each in present), default=view.now)
-    planner = cache(partial(Planner, view, at, aims_w(present), spared=spared))
+    most_w = steadied_caps_w(view, view.most_cap_w, carried.steadied) if ending else None
+    planner = cache(partial(Planner, view, at, aims_w(present), spared=spared, most_cap_w=most_w))
     if not present:
         return _Course(Plan.unlimited(view), [], planner, carried._replace(chosen=None))
     aimed = [with_room_to_resume(each, view) for each in present]
@@ -189,15 +205,22 @@ def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
     return course._replace(plan=goal, carried=course.carried._replace(probed_since=since))
 
 
-def _with_swings_held(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
-    """Only under a standing limit. An event that is too deep would first get deeper still."""
-    goal, before = course.plan, course.carried.steadied
-    if not (course.wanted and all(each.limit.moving for each in course.wanted)):
-        return course._replace(carried=course.carried._replace(steadied=None))
-    steadied = steadied_servers(view, goal, np.zeros_like(view.run) if before is None else before)
+def _with_swings_held(given: PlanInput, course: _Course, shed: Shed, ending: bool) -> _Course:
+    """An event has no climb until it ends, and one that is too deep would first get deeper."""
+    view, goal, before = given.view, course.plan, course.carried.steadied
+    nowhere, moving = np.zeros_like(before), all(each.limit.moving for each in course.wanted)
+    if ending:
+        # Until then they fall only as fast as other jobs take up their watts.
+        is_due = max(x.end for x in given.limits) < view.now + view.ratings.cap_check_s
+        steadied, falls = before, before & is_due
+    elif moving:
+        steadied = steadied_servers(view, goal, before, nowhere | bool(course.wanted))
+        falls = steadied & ~before
+    else:
+        steadied = falls = nowhere
     if steadied.any():
-        goal = replace(goal, cap_w=steadied_caps_w(view, goal, steadied))
-        shed.take(goal, view.units.tally(steadied if before is None else steadied & ~before) > 0)
+        goal = replace(goal, cap_w=steadied_caps_w(view, goal.cap_w, steadied))
+        shed.take(goal, view.units.tally(falls & (view.cap_w > goal.cap_w * SLIGHTLY_OVER)) > 0)
     return course._replace(plan=goal, carried=course.carried._replace(steadied=steadied))
 
 

@@ -13,14 +13,7 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
 from wattlease.control.ramp import unseen_caps
-from wattlease.control.ramp.claims import (
-    Cause,
-    Course,
-    Priority,
-    RiseClaims,
-    StandingClaims,
-    Swings,
-)
+from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims, StandingClaims
 from wattlease.control.ramp.forecast import (
     CASES,
     SLOTS,
@@ -31,14 +24,13 @@ from wattlease.control.ramp.forecast import (
     widened,
 )
 from wattlease.control.ramp.minute import MinuteWindow
-from wattlease.control.ramp_limit import USABLE, RampWindow
+from wattlease.control.ramp_limit import LEAST, USABLE, RampWindow
+from wattlease.control.swing_sums import Swings
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime, Ratings
 
 SUSTAINED = 0.5
 """Rises come in whole servers and whole rounds, which can waste up to the rest of the room."""
-LEAST = 0.2
-"""Jobs come back at this share of the limit even if their own swings could fill it."""
 SLOWEST = 0.05
 """They come back slower, down to this share, where that leaves room for the largest swing."""
 HOPELESS = 1.1, 1.5
@@ -209,11 +201,13 @@ class RampBook:
             for page, rooms_w in zip(self._pages, self._rooms_w, strict=True)
         )
 
-    def best_moment(self, refused_w: Floats, earliest: LeaseTime, latest: LeaseTime) -> LeaseTime:
+    def best_moment(
+        self, refused_w: Floats, earliest: LeaseTime, latest: LeaseTime
+    ) -> LeaseTime | None:
         """When to ask again for a rise that was refused, which has these watts in each course.
 
-        That is `latest`, unless most of the room that there will be by then is there earlier.
-        Quick rises leave the window all at once, and the next should not wait long after that.
+        That is when most of the room that there will be by `latest` is first there, or None if the
+        moment hardly matters. Quick rises leave the window all at once, and the next should follow.
         """
         page, rooms_w = self._second, self._rooms_w[0] - self.standing.overdue_w
 
@@ -222,7 +216,7 @@ class RampBook:
 
         enough_w = MOST_ROOM * most_w(latest)
         if enough_w < max(WORTH_A_ROUND * self.room_w, refused_w.sum(), most_w(earliest)):
-            return latest
+            return None
         moments: list[LeaseTime] = [*page.forecast.moments(earliest, latest).tolist(), latest]
         return min(moments[bisect_left(moments, enough_w, key=most_w)], latest)
 

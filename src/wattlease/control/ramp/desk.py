@@ -15,7 +15,7 @@ from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import WantedRises
 from wattlease.control.ramp.book import RampBook
-from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims, Swings
+from wattlease.control.ramp.claims import Cause, Priority, RiseClaims, StandingClaims
 from wattlease.control.ramp.dips import dips_claim_w
 from wattlease.control.ramp.headroom import RoomUnderLimits
 from wattlease.control.ramp.queue import as_claims, within_reach
@@ -27,14 +27,17 @@ from wattlease.control.ramp.undeclared import UndeclaredSwings
 from wattlease.control.ramp.unseen_caps import RetriedCaps
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.swing_sums import Swings
 from wattlease.model.timing import LeaseTime
 
 LONG_QUEUE = 500
 """Of servers."""
 SLIVER = 0.2
 """Of the book's room. What is left unused for a round or two is still there for the next."""
-BACKLOG_S = 3.0
+BACKLOG_S = 0.5
 """Early rounds win about a tenth, which is not worth their cost on a rise shorter than this."""
+LEAST_MOVE_S, LONGEST_PUT_OFF_S = 0.05, 0.75
+"""A round that cannot come this much early may be put off, so long as each second still has one."""
 
 
 class GrantedRises(NamedTuple):
@@ -95,13 +98,19 @@ class RampDesk:
             self.raised_at = snapshot.now
         return GrantedRises(granted, capped, ceiling_w[capped])
 
-    def next_round_at(self, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
-        """The next round comes before it is due, if the raises that wait will have room earlier."""
-        if due_at <= earliest or not self._refused_w.any():
+    def next_round_at(self, now: LeaseTime, earliest: LeaseTime, due_at: LeaseTime) -> LeaseTime:
+        """The next round is moved to the moment at which the raises that wait will have room.
+
+        On a large site no round can come early, so one is put off, unless a limit needs it.
+        """
+        if not self._refused_w.any() or self.waiting_w.sum() < self._backlog_w:
             return due_at
-        if self.waiting_w.sum() < self._backlog_w:
+        latest = due_at
+        if earliest >= due_at - LEAST_MOVE_S and not self._headroom.rooms:
+            earliest, latest = due_at, max(due_at, now + LONGEST_PUT_OFF_S)
+        if latest <= earliest:
             return due_at
-        return self.book.best_moment(self._refused_w, earliest, due_at)
+        return self.book.best_moment(self._refused_w, earliest, latest) or due_at
 
     def claim(
         self,

@@ -4,7 +4,7 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Ints, Mask, first_of_run
-from wattlease.control.plan.raises import Raises
+from wattlease.control.plan.raises import Raises, swing_lifted_w
 from wattlease.control.ramp.claims import TIMED_SHARES, Cause, Course, Priority, RiseClaims
 from wattlease.control.ramp.swings import HeldSwings
 from wattlease.control.servers.snapshot import SiteSnapshot
@@ -25,9 +25,13 @@ def as_claims(
     at, now = raises.servers, snapshot.now
     watts = np.zeros((len(Course), len(at)))
     watts[Course.STEP], watts[Course.SLOPE] = raises.quick_w, raises.slope_w
-    watts[cap_courses(at, snapshot), np.arange(len(at))] = raises.slow_w
-    latest, unit = now + snapshot.inventory.site.timing.raise_s, snapshot.units.row[at]
-    return RiseClaims(Cause.RAISE, watts, now, latest, priority, unit, swings.after_each(raises))
+    after, site = swings.after_each(raises), snapshot.inventory.site
+    # The swings' claim has the rest of a swing, unless they are too wild to be left their room.
+    has_room = after.wildest_w < ramp_limit.step_beside_w(site, ramp_limit.least_step_w(site))
+    slow_w = raises.slow_w - swing_lifted_w(snapshot, raises) * has_room
+    watts[cap_courses(at, snapshot), np.arange(len(at))] = slow_w
+    latest, unit = now + site.timing.raise_s, snapshot.units.row[at]
+    return RiseClaims(Cause.RAISE, watts, now, latest, priority, unit, after)
 
 
 def cap_courses(servers: Ints, snapshot: SiteSnapshot) -> Ints:

@@ -4,9 +4,8 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats
-from wattlease.control.ramp.book import LEAST
-from wattlease.control.ramp.claims import Swings
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.control.swing_sums import Swings
 from wattlease.model.site import Site
 
 LEAST_ALLOWED = 0.02
@@ -25,7 +24,7 @@ def least_allowed_w(site: Site) -> float:
 def _bearable_w(site: Site) -> float:
     """Swings need no smoothing if they leave the ramp its least pace, and room for one server."""
     server_w = max(kind.peak_w - kind.idle_w for kind in site.server_types)
-    return ramp_limit.step_beside_w(site, max(LEAST * ramp_limit.largest_step_w(site), server_w))
+    return ramp_limit.step_beside_w(site, max(ramp_limit.least_step_w(site), server_w))
 
 
 def next_allowed_w(view: SiteSnapshot, was_w: float, steps_w: Floats, fixed_w: Floats) -> float:
