@@ -46,7 +46,7 @@ class Running(Struct, frozen=True):
 
 
 class Program(Struct, frozen=True):
-    """How a workload's jobs take a pause. The control plane is told none of it."""
+    """How a workload's jobs take a pause or a save. The control plane is told none of it."""
 
     timeout_s: float = inf
     """An instance fails in a longer stall."""
@@ -56,6 +56,8 @@ class Program(Struct, frozen=True):
     """It fails if they run together for less than this share of the time."""
     queue_s: float = 0.0
     """A pause takes hold this long after it is ordered."""
+    save_s: float = 0.0
+    """It idles while it writes a checkpoint's files, for between half of this time and all."""
 
 
 class Unregistered(Struct, frozen=True):
