@@ -20,6 +20,7 @@ from wattlease.model.tasks import (
     Stopped,
     TenantsSet,
     WantsSave,
+    Written,
 )
 
 NOT_HELD = "the job has gone on from this checkpoint"
@@ -270,6 +271,8 @@ class RankLifecycle:
             key, folder = ShardKey(rank.job, save.number, rank.rank), snapshot.folder
             transfer = self._shipper.upload(key, save.token, folder, save.stores)
             self._upload = transfer, snapshot
+            if not save.hold:
+                self.replies.append(Written(save.token, save.number))
 
     def _uploaded(self, save: Save, transfer: Transfer, local: LocalCheckpoint) -> Saved:
         if transfer.shard is None:

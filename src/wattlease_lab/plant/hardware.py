@@ -57,7 +57,7 @@ class Program(Struct, frozen=True):
     queue_s: float = 0.0
     """A pause takes hold this long after it is ordered."""
     save_s: float = 0.0
-    """It idles while it writes a checkpoint's files, for between half of this time and all."""
+    """It idles while it writes a routine checkpoint, for between half of this time and all."""
 
 
 class Unregistered(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""A gang whose step at its lowest cap fits the ramp limit, and whose whole step does not."""
+"""The room that saves take: those of a gang that must be capped for them, and many brief ones."""
 
 import numpy as np
 import pytest
@@ -73,3 +73,64 @@ def test_a_routine_save_takes_no_room_that_a_raise_is_waiting_for(waits, pressin
     if waits:
         ramp.book.note_wait(Cause.RAISE, Priority.ORDINARY, view.now)
     assert len(ramp.claim_saves(view.units.heads[:1], view, np.array([pressing], bool))) == begins
+
+
+BUSY_LIMIT_W = 40_000
+"""It is eight servers' return from idle, and so half of it holds three saves."""
+
+
+def busy_site(save_s):
+    """Forty jobs, which would each save every five seconds."""
+    return LiveSite(
+        40,
+        workloads=(replace(WORK, true_save_s=save_s),),
+        jobs=(JobGroup("work", 40, checkpoint_gb=0.01, checkpoint_every_s=5),),
+        layout={"ramp_mw_per_s": BUSY_LIMIT_W / 1e6},
+    )
+
+
+def saves_in(live, seconds):
+    jobs = live.leader.ledger.state.jobs.values()
+    numbers = {job.checkpoint.number for job in jobs}
+    before = len(numbers)
+    for _ in range(seconds):
+        live.wait(1)
+        numbers |= {job.checkpoint.number for job in jobs}
+    return len(numbers) - before
+
+
+def test_brief_saves_pass_their_room_on_to_each_other():
+    live = busy_site(save_s=0.1)
+    live.wait(15)
+    assert saves_in(live, 10) >= 60
+    assert steepest_w(live, 0) <= BUSY_LIMIT_W
+
+
+@pytest.mark.parametrize("save_s", [0.3, 1.5, 4])
+def test_the_limit_holds_when_leaders_die_among_saves_in_which_jobs_idle(save_s):
+    live = busy_site(save_s)
+    for wait_s in (15, 12.1, 9.3):
+        live.wait(wait_s)
+        while len(live.cluster.plant.physics.writing) < 3:
+            live.wait(0.05)
+        dead = live.cluster.leader()
+        dead.kill()
+        live.wait(3)
+        dead.revive()
+    assert steepest_w(live, 0) <= BUSY_LIMIT_W
+
+
+def test_programs_that_stay_idle_after_their_saves_are_not_taken_at_their_word():
+    """All that are idle come back at one moment, which is the worst that they can do."""
+    live = busy_site(save_s=0.0)
+    physics = live.cluster.plant.physics
+    live.cluster.leader().kill()
+    for _ in range(8):
+        for _ in range(400):
+            live.wait(0.01)
+            for column in np.flatnonzero(physics.moving):
+                physics.load(column, replace(WORK, busy_w=GPU.idle_w), 0.0)
+        for column in range(40):
+            physics.load(column, WORK, 0.0)
+    live.wait(1)
+    assert 2 * (WORK.busy_w - GPU.idle_w) < steepest_w(live, 0) <= BUSY_LIMIT_W

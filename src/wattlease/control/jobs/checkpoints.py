@@ -26,7 +26,7 @@ from wattlease.model.jobs import Manifest
 from wattlease.model.leases import Phase
 from wattlease.model.site import Site
 from wattlease.model.succession import why_behind
-from wattlease.model.tasks import LacksRoom, Release, Save, Saved
+from wattlease.model.tasks import LacksRoom, Release, Save, Saved, Written
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -87,6 +87,7 @@ class Attempt:
     servers: list[int]
     asks: int
     asked: dict[int, Save] = field(default_factory=dict)
+    written: set[int] = field(default_factory=set)
     saved: dict[int, Saved] = field(default_factory=dict)
     asked_at: LeaseTime = LONG_AGO
     whole_at: LeaseTime | None = None
@@ -204,6 +205,16 @@ class Checkpoints:
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
         self._hindered = {number: x for number, x in self._hindered.items() if x[0] > now}
 
+    def written(self, server: int, word: Written | Saved, now: LeaseTime) -> None:
+        """Ranks go on once all have their files, but one that exits to save must load again."""
+        attempt = self.attempts.get(int(self.allocations.number[server]))
+        if attempt is None or (attempt.token, attempt.number) != (word.token, word.number):
+            return
+        if not (server in attempt.written or attempt.hold or attempt.job.spec.on_exit):
+            attempt.written.add(server)
+            if len(attempt.written) == len(attempt.servers):
+                self.ramp.save_written(attempt.servers, now)
+
     def saved(self, server: int, saved: Saved, now: LeaseTime) -> None:
         if saved.went_back:
             self._note_loss(server, saved)
@@ -226,6 +237,7 @@ class Checkpoints:
             self._explain(server, saved)
             return
         attempt.saved[server] = saved
+        self.written(server, saved, now)  # The earlier word may have been lost.
         if len(attempt.saved) == len(attempt.servers):
             self._log(attempt, now)
 

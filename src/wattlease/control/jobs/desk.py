@@ -94,6 +94,8 @@ class JobDesk:
         match reply:
             case tasks.Saved():
                 self.checkpoints.saved(server, reply, now)
+            case tasks.Written():
+                self.checkpoints.written(server, reply, now)
             case tasks.LacksRoom():
                 self.checkpoints.lacks_room(server, reply, now)
             case tasks.WantsSave():

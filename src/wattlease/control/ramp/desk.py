@@ -132,6 +132,10 @@ class RampDesk:
         """The jobs, by their first servers, that there is room to bring back from a save."""
         return self._saves.claim_saves(heads, snapshot, pressing, self.waiting)
 
+    def save_written(self, servers: list[int], now: LeaseTime) -> None:
+        """This job's program has written its files, and says that it has gone back to its work."""
+        self._saves.written(servers, now + self._ratings.pause_settle_s)
+
     def claim_returns(self, held: Mask, snapshot: SiteSnapshot) -> Mask:
         """Those of these servers that may be released now. Their jobs' moves have been dropped."""
         return self._saves.claim_returns(held, snapshot)

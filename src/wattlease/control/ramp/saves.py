@@ -1,7 +1,10 @@
 """The standing claim of jobs that have yet to come back from a save.
 
 A program that saves may fall to idle, and rises again when it likes: no order marks that moment.
-So its whole draw is claimed before the save begins, and until a reading shows it at work again.
+So its whole draw is claimed before the save begins, and until it is known to be at work again.
+Power can rise in a window only by what was away as the window opened. So the claim is the most
+that has been away at one moment of the last second, and saves that follow each other share it.
+
 A job whose draw is too large for any claim is first capped to a size that fits, and stays so until
 it is back. A job that is held for a move needs the same only if the move is dropped.
 """
@@ -21,13 +24,22 @@ AT_WORK = 0.7
 """A job is at work if it draws this share of its usual power above idle."""
 SHARE = 0.5
 """Of the book's room: the most that routine saves may claim, unless one job alone needs more."""
+BRIEF_S = 1.0
+WIDEST_SHARE = 0.85
+"""Saves that were over within `BRIEF_S` pass their room on beyond `SHARE`, up to this, unless a
+raise waits. They soon give it back. The rest of the room is for their writes."""
+PROOF = 4.0
+"""A program's word that it has left its save ends its claim only once readings have borne out that
+word for one room's worth of saves. The record holds up to this many, for good or ill."""
+LATE_WEIGHT = 10.0
+"""Each watt that was still away after such a word undoes this many that were back."""
 PROMPT_S = 10.0
 """A job that is still at work this long after it was asked claims nothing until it is seen to stop.
 Those that wait minutes for a safe point would otherwise keep all others from their checkpoints."""
 PATIENCE_S = 60.0
 """A job that stays low for this long after its save is taken to want no more."""
 LINGER_S = 1.0
-"""Its rise may have come just before the reading that shows it, and is part of a whole second."""
+"""A job that is back may have risen in any window that opened while it was away."""
 RAISES_TURN = 4.0
 """Once saves have kept a rise out, rises that still wait get the book for this many times as long,
 up to `PATIENCE_S`. To alternate one for one would bring back one server for each save."""
@@ -40,7 +52,14 @@ class SaveClaims:
         self._book = book
         self._token = np.zeros(servers, np.uint32)
         """Of the instance that has yet to come back; 0 if none."""
-        self._asked_at, self._saving_at, self._claimed_until = np.full((3, servers), LONG_AGO)
+        self._asked_at, self._saving_at = np.full((2, servers), LONG_AGO)
+        self._away_from, self._away_until = np.full((2, servers), LONG_AGO)
+        """When it may have been away from its work."""
+        self._back_by = np.full(servers, NEVER)
+        """By its program's word."""
+        self._late_token = np.zeros(servers, np.uint32)
+        """Of an instance that has read low after such a word. Only readings count for it."""
+        self._proof_w = 0.0
         self._before_w = np.full(servers, NEVER)
         """What it drew as it was asked, if it was in a light phase. It comes back to that."""
         self.ceiling_w = np.full(servers, NEVER, np.float32)
@@ -55,7 +74,8 @@ class SaveClaims:
         """Its claim is for a save that an earlier leader may have begun."""
         self._watched_at, self._owed_s = book.since, 0.0
         """For how much longer it is the rises' turn."""
-        self.claimed_w = 0.0
+        self._away_w = self._brief_w = self.claimed_w = 0.0
+        """What may be away now, what brief saves gave back in the last second, and the claim."""
 
     @property
     def awaited(self) -> Mask:
@@ -74,8 +94,14 @@ class SaveClaims:
         self._inherit(snapshot)
         if len(at := np.flatnonzero(self._token != 0)):
             self._follow(at, snapshot)
-        self.claimed_w = self._claimed_w(snapshot)
+        self._add_up(snapshot)
         self._take_turns(snapshot.now)
+
+    def written(self, servers: list[int], back_by: LeaseTime) -> None:
+        """Every rank of this job has left its save, and goes on as it would from a pause."""
+        head = servers[0]
+        if self._late_token[head] != self._token[head] and self.ceiling_w[head] == NEVER:
+            self._back_by[servers] = back_by
 
     def claim_saves(
         self, heads: Ints, snapshot: SiteSnapshot, pressing: Mask, raises_wait: bool
@@ -89,7 +115,8 @@ class SaveClaims:
         new &= not ((self._owed_s or book.is_held_up_by_overdue(now)) and self._are_brief(snapshot))
         new &= not book.is_outranked(Priority.ORDINARY, now)
         new &= pressing | (book.free_w(now) >= SHARE * book.room_w and not book.has_waits(now))
-        self._claim(heads[new], snapshot, pressing[new] | (not raises_wait))
+        more_w = 0.0 if raises_wait else min(self._brief_w, (WIDEST_SHARE - SHARE) * book.room_w)
+        self._claim(heads[new], snapshot, pressing[new] | (not raises_wait), more_w)
         return self._begin(heads, snapshot)
 
     def claim_returns(self, held: Mask, snapshot: SiteSnapshot) -> Mask:
@@ -105,23 +132,26 @@ class SaveClaims:
         self._holding = held & ~self._returning
         return paused | (held & self._returning & ~self._unbegun)
 
-    def _claim(self, heads: Ints, snapshot: SiteSnapshot, may_be_large: Mask) -> Ints:
+    def _claim(
+        self, heads: Ints, snapshot: SiteSnapshot, may_be_large: Mask, more_w: float = 0.0
+    ) -> Ints:
         """Claim room for the first of these jobs, and return the servers of those that got it."""
         if not len(heads):
             return heads
-        units, share_w = snapshot.units, SHARE * self._book.room_w
+        units, share_w = snapshot.units, SHARE * self._book.room_w + more_w
         rises_w = units.sum(_rise_w(snapshot, slice(None)))[units.row[heads]]
         able = (rises_w <= share_w) | may_be_large
         heads, rises_w = heads[able], rises_w[able]
-        count = max(fitting(rises_w, share_w - self.claimed_w), not self.claimed_w)
+        count = max(fitting(rises_w, share_w - self._away_w), not self._away_w)
         at = _servers_of(heads[:count], snapshot)
         # One that is not yet back from its last save does not show what it will come back to.
         seen = at[snapshot.verified[at] & (self._token[at] != snapshot.allocations.token[at])]
         light = seen[~_at_work(snapshot.envelope.mean_w[seen], snapshot, seen, NEVER)]
         self._open(at, snapshot)
         self._unbegun[at], self._before_w[light] = True, snapshot.envelope.mean_w[light]
-        self.claimed_w += (more_w := float(rises_w[:count].sum()))
-        self._book.add_overdue(more_w)
+        self._away_w += float(rises_w[:count].sum())
+        self._book.add_overdue(max(self._away_w - self.claimed_w, 0.0))
+        self.claimed_w = max(self.claimed_w, self._away_w)
         return at
 
     def _begin(self, heads: Ints, snapshot: SiteSnapshot) -> Ints:
@@ -130,7 +160,8 @@ class SaveClaims:
             return heads
         book, now, at = self._book, snapshot.now, _servers_of(heads, snapshot)
         self._saving_at[at] = now  # A claim that is no longer asked for ends at the next reading.
-        if book.free_w(now) < self.claimed_w and not book.is_clear(now):
+        writes_w = snapshot.checkpoint_rise_w(at[~self._returning[at]]).sum()
+        if book.free_w(now) < self.claimed_w + writes_w and not book.is_clear(now):
             return heads[:0]
         heads = heads[~np.isin(heads, snapshot.units.head[at[self._awaits_cap(at, snapshot)]])]
         at = _servers_of(heads, snapshot)
@@ -148,6 +179,8 @@ class SaveClaims:
         if len(at):
             self._token[at], self._guessed[at] = snapshot.allocations.token[at], False
             self._asked_at[at] = self._saving_at[at] = snapshot.now
+            self._away_from[at[self._away_until[at] < snapshot.now - LINGER_S]] = snapshot.now
+            self._back_by[at] = NEVER
             self._before_w[at], self.ceiling_w[at] = NEVER, self._fitting_cap_w(at, snapshot)
 
     def _fitting_cap_w(self, at: Ints, snapshot: SiteSnapshot) -> Floats:
@@ -179,12 +212,27 @@ class SaveClaims:
         stays = (snapshot.staying[at] | self._returning[at]) & ~self._holding[at]
         stays &= (snapshot.allocations.token[at] == self._token[at]) & snapshot.top_run[at]
         away = stays & ~(at_work & shown) & (now < self._saving_at[at] + PATIENCE_S)
+        self._weigh_words(at[stays], at_work[stays], shown[stays], snapshot)
         back = at[~away]
         self._token[back] = self._returning[back] = self._unbegun[back] = 0
         self.ceiling_w[back] = NEVER
-        claims = away & (self._unbegun[at] | ~(at_work & (now > self._asked_at[at] + PROMPT_S)))
-        until = np.where(claims, NEVER, np.minimum(self._claimed_until[at], now + LINGER_S))
-        self._claimed_until[at] = np.where(stays, until, LONG_AGO)
+        by_word = (self._back_by[at] <= now) & (self._proof_w > self._book.room_w)
+        excused = by_word | (at_work & (now > self._asked_at[at] + PROMPT_S))
+        claims = away & (self._unbegun[at] | ~excused)
+        until = np.where(claims, NEVER, np.minimum(self._away_until[at], now))
+        self._away_until[at] = np.where(stays, until, LONG_AGO)
+
+    def _weigh_words(self, at: Ints, at_work: Mask, shown: Mask, snapshot: SiteSnapshot) -> None:
+        """Hold what programs said of their saves' ends to the first readings that can tell."""
+        heard, back_by = snapshot.envelope.server_table.readings["heard"][at], self._back_by[at]
+        prompt = at[at_work & shown & (back_by < NEVER)]
+        late = at[~at_work & (heard > back_by + snapshot.ratings.meter_lag_s)]
+        change_w = _rise_w(snapshot, prompt).sum() - LATE_WEIGHT * _rise_w(snapshot, late).sum()
+        most_w = PROOF * self._book.room_w
+        self._proof_w = float(np.clip(self._proof_w + change_w, -most_w, most_w))
+        if len(late):
+            late = _servers_of(late, snapshot)
+            self._late_token[late], self._back_by[late] = self._token[late], NEVER
 
     def _take_turns(self, now: LeaseTime) -> None:
         elapsed_s, self._watched_at = now - self._watched_at, now
@@ -212,18 +260,28 @@ class SaveClaims:
         self._open(low, snapshot)
         self._guessed[low] = True
 
-    def _claimed_w(self, snapshot: SiteSnapshot) -> float:
+    def _add_up(self, snapshot: SiteSnapshot) -> None:
         """Many jobs read low for reasons of their own, but no leader lets in over its share."""
-        at = np.flatnonzero(self._claimed_until > snapshot.now)
-        rise_w, guessed = _rise_w(snapshot, at), self._guessed[at]
-        guessed_w = np.bincount(snapshot.units.row[at[guessed]], rise_w[guessed])
-        most_w = guessed_w.max(initial=0) + SHARE * self._book.room_w
-        return float(rise_w[~guessed].sum() + min(guessed_w.sum(), most_w))
+        at = np.flatnonzero(self._away_until > snapshot.now - LINGER_S)
+        rise_w, guessed = _rise_w(snapshot, at).astype(float), self._guessed[at]
+        by_job_w = np.bincount(snapshot.units.row[at[guessed]], rise_w[guessed])
+        guessed_w = min(by_job_w.sum(), by_job_w.max(initial=0) + WIDEST_SHARE * self._book.room_w)
+        at, rise_w = at[~guessed], rise_w[~guessed]
+        since, until = self._away_from[at], self._away_until[at]
+        self._away_w = float(guessed_w + rise_w[until == NEVER].sum())
+        self._brief_w = float(rise_w[until < since + BRIEF_S].sum())
+        self.claimed_w = max(float(guessed_w) + _most_at_once_w(rise_w, since, until), self._away_w)
 
     def _are_brief(self, snapshot: SiteSnapshot) -> bool:
         """Whether the saves that have claims may be expected to give them up soon."""
         now = snapshot.now
-        return bool((self._asked_at[self._claimed_until > now] > now - PATIENCE_S).all())
+        return bool((self._asked_at[self._away_until > now - LINGER_S] > now - PATIENCE_S).all())
+
+
+def _most_at_once_w(rise_w: Floats, since: Floats, until: Floats) -> float:
+    """One that ends as another begins is not away together with it."""
+    order = np.argsort(np.concatenate((until, since)), kind="stable")
+    return float(np.concatenate((-rise_w, rise_w))[order].cumsum().max(initial=0))
 
 
 def _servers_of(heads: Ints, snapshot: SiteSnapshot) -> Ints:
