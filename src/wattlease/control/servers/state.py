@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from wattlease.model import leases
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.frozen import alias, freeze, shared, thawed
 from wattlease.control.servers.asked_saves import AskedSaves
@@ -12,6 +11,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.paths import Falls
 from wattlease.control.servers.readings import READING, ServerReadings
 from wattlease.control.servers.switches import SwitchStates
+from wattlease.model import leases
 from wattlease.model.timing import LeaseTime
 
 
