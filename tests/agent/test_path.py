@@ -226,3 +226,14 @@ def test_the_guard_caps_for_a_dead_agents_booked_fall():
     while bench.machine.cap_w == 1000:
         guard.tick(now := max(now, guard.wake_at))
     assert now == pytest.approx(bench.now + 20 + Timing().guard_s, abs=0.1)
+
+
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_an_agent_that_wakes_after_a_booked_fall_first_asks_for_a_lease(has_leader):
+    bench = booked(floor_s=20)
+    bench.now += 30
+    bench.wait(0.1)
+    if has_leader:
+        bench.grant(path=Path(1, 60, floor_s=-10))
+    bench.wait(0.5)
+    assert state(bench) == ((1000, True) if has_leader else (400, False))

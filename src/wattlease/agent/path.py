@@ -5,10 +5,13 @@ from wattlease.model.ports import PathNote
 from wattlease.model.timing import NEVER, LeaseTime
 
 WORTH_NOTING_S = 0.1
+SECOND_THOUGHT_S = 0.5
+"""An agent that finds a fall overdue by this much has been away, and first asks for as long."""
 
 
 class PathKeeper:
     __slots__ = (
+        "_asking_until",
         "_note",
         "_noted_at",
         "_slope_s",
@@ -33,7 +36,7 @@ class PathKeeper:
         self._noted_at = note.noted_falls() if note else (NEVER, NEVER)
         self.cap_at, self.floor_at = self._noted_at
         """The booked falls that are still to come."""
-        self._version = 0, 0, 0
+        self._version, self._asking_until = (0, 0, 0), -NEVER
 
     def hold(self, path: Path | None, cap_w: float) -> None:
         """None says that the hold has ended."""
@@ -48,6 +51,13 @@ class PathKeeper:
     @property
     def falls_at(self) -> LeaseTime:
         return self.cap_at if self.cap_at < self.floor_at else self.floor_at
+
+    def due_at(self, lease_end: LeaseTime, now: LeaseTime) -> LeaseTime:
+        """When to take the next fall. If there is a leader, it may have done without this one."""
+        due_at = max(self.falls_at, lease_end, self._asking_until)
+        if now > due_at + SECOND_THOUGHT_S and due_at > self._asking_until:
+            due_at = self._asking_until = now + SECOND_THOUGHT_S
+        return due_at
 
     def note_falls(self, lease_end: LeaseTime) -> None:
         """The next agent does not know when the lease ends, so it is told when they are due."""

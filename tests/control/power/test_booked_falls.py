@@ -34,6 +34,15 @@ def test_a_booking_is_met_with_every_controller_and_relay_dead(layout, hall, dea
     assert live.cluster.samples[-1].paused_servers < (18 if hall else 36)
 
 
+def test_so_is_one_that_was_accepted_half_a_second_before():
+    live = LiveSite(20)
+    event = live.event("e", 10, 20, notice_s=20, drop_mw=0.06)
+    live.wait(0.5)
+    kill(everything(live))
+    live.wait(50)
+    assert live.window_mw(event.due, event.end).max() < event.target_mw
+
+
 def test_a_booking_is_met_though_every_agent_has_restarted_since():
     live = LiveSite(20)
     event = live.event("e", 10, 20, notice_s=40, drop_mw=0.06)

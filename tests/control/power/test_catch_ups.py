@@ -8,20 +8,28 @@ from tests.control.power.test_minute_ramp import (
     kill,
     largest_change_mw,
     revive,
-    silence_all,
 )
 from wattlease.model import api
 
 pytestmark = pytest.mark.full
 
 
+def freeze_agents(live, for_s):
+    """Servers that are only cut off would keep the booking by their paths."""
+    for server in live.cluster.servers:
+        server.agent.freeze()
+    live.wait(for_s)
+    for server in live.cluster.servers:
+        server.agent.thaw()
+
+
 def catching_up(silent_s=135, back_for_s=10, **tables):
-    """Every server falls silent 130 s before the deadline. The rest then takes about 80 s."""
+    """Every agent freezes 130 s before the deadline. The rest then takes about 80 s."""
     live = gentle_site(**tables)
     answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
     assert answer.result == "accepted", answer.reason
     live.wait(100)
-    silence_all(live, silent_s)
+    freeze_agents(live, silent_s)
     live.wait(back_for_s)
     return live, answer
 

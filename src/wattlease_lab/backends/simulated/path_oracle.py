@@ -7,6 +7,8 @@ from wattlease.model.timing import Timing
 from wattlease_lab.backends.simulated.world import ViolationError
 
 SLACK_S = 0.06
+ASKING_S = 0.5
+"""An agent that learns of a fall late, or wakes late, first asks for a lease for this long."""
 FIRED_S = 1.0
 """An agent may wait this long for its other relay, before it obeys a trigger."""
 
@@ -42,7 +44,9 @@ class PathOracle:
         if path.number and (booked := (*order[:2], path.number)) >= self._booked:
             self._booked, fall_s = booked, min(path.cap_s, path.floor_s)
             self._falls_from = self._early(sent_at, fall_s)
-            self._falls_by = max(self._late(sent_at, fall_s), now)
+            self._falls_by = max(
+                self._late(sent_at, fall_s), now + ASKING_S * (sent_at + fall_s < now)
+            )
 
     def fell(self, now: float) -> None:
         """Its agent or its guard has lowered its cap, and no lease was being delivered."""
