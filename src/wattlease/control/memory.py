@@ -66,7 +66,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Probes.*`, `Chronicler`, `AlarmLog`   tries and turns under way; the hour's unlogged part; what
                            has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
-  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`,
+  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`, `Sags`,
   `Decisions`, `Outbox`   caches and plumbing
 """
 

@@ -61,12 +61,12 @@ class LoadKeeper:
     def beyond_idle_w(self, servers: Ints) -> Floats | float:
         return 0.0 if self._table is None else self._table.load_w[servers]
 
-    def advance(self, snapshot: SiteSnapshot, held: Mask) -> None:
+    def advance(self, snapshot: SiteSnapshot, held: Mask, in_a_sag: bool) -> None:
         """`held` says which halls are now held down."""
         if (held != self._held).any():
             self._held, self._compared_at, self._backlog = held.copy(), LONG_AGO, _NO_ROWS
         self._table = self._following(snapshot, held)
-        if (elapsed_s := snapshot.now - self._read_at) >= READ_EVERY_S:
+        if (elapsed_s := snapshot.now - self._read_at) >= READ_EVERY_S and not in_a_sag:
             # However long ago the last one was, this is only one reading.
             elapsed_s = min(elapsed_s, 2 * READ_EVERY_S)
             self._table = after_readings(self._table, snapshot, held, elapsed_s)

@@ -90,7 +90,6 @@ class PowerRecorder:
     def sample(self, snapshot: SiteSnapshot, overcount_j: Floats) -> bool:
         """True if a second is complete. Earlier samples had `overcount_j` too much in each hall."""
         history = self.history
-        self.loads.advance(snapshot, history.held)
         if history.held.any() or self.recorder.busy:
             self.recorder.note_exits(snapshot.now)
         self._overcount_j = self._overcount_j + np.append(overcount_j, overcount_j.sum())

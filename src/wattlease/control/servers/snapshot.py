@@ -185,13 +185,18 @@ class SiteSnapshot:
         return self.unmetered(scope)
 
     def boot_w(self, scope: int) -> float:
-        """What one server adds if it is turned on by hand, while the fault budget is not spent."""
+        """What one server adds if it is turned on by hand, while the fault budget is not spent.
+
+        A hall that may be lost can get its power back, and then all its servers may boot.
+        """
         inventory, off = self.inventory, self.envelope.standing.kept_off
         if not off.any():
             return 0.0
         faults = int((self.silent | (self.allocations.confirmed_off & ~off)).sum())
-        boots_w = (inventory.idle_w - inventory.off_w)[off & inventory.within(scope)]
-        return float(boots_w.max(initial=0)) * (faults < max(inventory.silent_budget, 1))
+        boots_w = (inventory.idle_w - inventory.off_w) * (off & inventory.within(scope))
+        if inventory.site.fault_budget_hall:
+            return float(np.bincount(inventory.hall, boots_w).max())
+        return float(boots_w.max()) * (faults < max(inventory.silent_budget, 1))
 
     def offset_w(self, scope: int) -> float:
         return self.envelope.offset_w(scope)

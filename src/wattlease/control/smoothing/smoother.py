@@ -67,7 +67,7 @@ class Smoother:
         swings = {job.number: job.swing for job in jobs if job.swing.found}
         return {n: SeenSwing(round(x.trough_w), round(x.step_w)) for n, x in swings.items()}
 
-    def watch(self, snapshot: SiteSnapshot) -> None:
+    def watch(self, snapshot: SiteSnapshot, in_a_sag: bool) -> None:
         now, smooths = snapshot.now, snapshot.inventory.site.smooth
         regrouped, self._units = snapshot.units is not self._units, snapshot.units
         if not regrouped and now < self._read_at + READ_EVERY_S:
@@ -75,7 +75,7 @@ class Smoother:
         self._read_at, was_w = now, self._allowed_w
         if regrouped:
             self._choose(snapshot)
-        found = self._read(snapshot)
+        found = not in_a_sag and self._read(snapshot)
         if smooths and (regrouped or found or now >= self._allowed_at + ALLOW_EVERY_S):
             self._allowed_w, self._allowed_at = self._allowance_w(snapshot), now
             if self._allowed_w != was_w:
