@@ -11,15 +11,18 @@ from numpy import ndarray
 
 Value = TypeVar("Value")
 
+_set_flags: Callable[..., None] = ndarray.setflags
+"""Its first flag is `write`. To pass that by name would double the time of each call."""
+
 
 def freeze(value: Value) -> Value:
     """Make it read-only, in place: an array, or the arrays that a tuple or an object holds."""
     if isinstance(value, ndarray):
-        value.setflags(write=False)
+        _set_flags(value, False)
     elif not isinstance(value, float):
         for part in value if isinstance(value, tuple) else getattr(value, "__dict__", {}).values():
             if type(part) is ndarray:
-                part.setflags(write=False)
+                _set_flags(part, False)
     return value
 
 

@@ -86,4 +86,6 @@ class Groups:
         return pick(by_row, self.row)
 
     def servers(self, groups: Mask) -> Mask:
-        return pick(np.append(groups, False), self.row)
+        by_row = np.zeros(self.count + 1, groups.dtype)
+        by_row[:-1] = groups
+        return pick(by_row, self.row)

@@ -53,9 +53,10 @@ class CapRisk:
         return np.flatnonzero(likely & self.scopes.within(scope))
 
     def failures(self, scope: int) -> FallibleCaps:
-        servers = np.flatnonzero((self.expected_w > 0) & self.scopes.within(scope))
-        chance = np.broadcast_to(self.chance, self.extra_w.shape)
-        return FallibleCaps(self.extra_w[servers], chance[servers])
+        [servers] = ((self.expected_w > 0) & self.scopes.within(scope)).nonzero()
+        chance = np.asarray(self.chance)
+        chance = chance[servers] if chance.ndim else chance.repeat(len(servers))
+        return FallibleCaps(self.extra_w[servers], chance)
 
     @derived
     def expected_w(self) -> Floats:
@@ -151,10 +152,10 @@ def _largest_first_w(failures: Sequence[FallibleCaps]) -> float:
     extra_w, chance = (np.concatenate(each, dtype=float) for each in zip(*failures, strict=True))
     if chance.sum() < RARE:
         return 0.0
-    order = np.argsort(-extra_w, kind="stable")
-    means = np.cumsum(chance[order])
+    order = (-extra_w).argsort(kind="stable")
+    means = chance[order].cumsum()
     order = order[means < MANY]
-    ranks = np.searchsorted(means, _least_means())
+    ranks = means.searchsorted(_least_means())
     earlier = np.arange(len(ranks))
     ranks = np.maximum.accumulate(ranks - earlier) + earlier  # No cap fails twice.
     counted = order[ranks[ranks < len(order)]]

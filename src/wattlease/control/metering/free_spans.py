@@ -1,7 +1,9 @@
 """One scope's readings from the times when no event held it down. Its baseline is their mean."""
 
 from collections import deque
+from collections.abc import Iterator
 from datetime import UTC, datetime
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -80,17 +82,26 @@ class FreeSpans:
 
     def mean(self, before_s: float = NEVER) -> FreeMean | None:
         """Of the last ten free seconds before a time. The oldest span stands for any that lack."""
-        sums_j, left_s, figures_w = [0.0] * len(FreeMean._fields), BASELINE_S, None
-        for span in reversed(self._spans):
-            figures_w = span.power_w, span.load_w, span.under_w, span.over_w
-            if (part_s := min(_part_before_s(span, before_s), left_s)) > 0:
-                sums_j = [j + w * part_s for j, w in zip(sums_j, figures_w, strict=True)]
-                if (left_s := left_s - part_s) <= 0:
-                    return FreeMean(*(j / BASELINE_S for j in sums_j))
-        if figures_w is None:
+        if not self._spans:
             return None
-        pairs = zip(sums_j, figures_w, strict=True)
-        return FreeMean(*((j + w * left_s) / BASELINE_S for j, w in pairs))
+        power_j = load_j = under_j = over_j = 0.0
+        for span, part_s in self._parts_s(before_s):
+            power_j += span.power_w * part_s
+            load_j += span.load_w * part_s
+            under_j += span.under_w * part_s
+            over_j += span.over_w * part_s
+        return FreeMean(*(j / BASELINE_S for j in (power_j, load_j, under_j, over_j)))
+
+    def _parts_s(self, before_s: float) -> Iterator[tuple[FreeSpan, float]]:
+        """Newest first, with how much of each counts towards the mean."""
+        left_s = BASELINE_S
+        for span in reversed(self._spans):
+            if (part_s := _part_before_s(span, before_s)) >= left_s:
+                break
+            if part_s > 0:
+                yield span, part_s
+                left_s -= part_s
+        yield span, left_s
 
     def lag_doubt_w(self, before_s: float = NEVER) -> float:
         """How far that mean can be from the true one of the `named_periods`, as load changes.
@@ -127,18 +138,21 @@ class FreeSpans:
         """Which seconds those are, oldest first: more than one run if an event lies between."""
         if not (spans := self.newest(before_s)[::-1]):
             return []
-        reach_s = np.cumsum([_part_before_s(span, before_s) for span in spans]).clip(max=BASELINE_S)
+        reach_s = np.array([0.0, *(_part_before_s(span, before_s) for span in spans)]).cumsum()
+        reach_s = np.minimum(reach_s, BASELINE_S)
         counted = np.array([astuple(span)[:3] for span in spans]).T
-        counted[0], counted[1] = counted[0].clip(max=before_s), np.diff(reach_s, prepend=0.0)
+        counted[0], counted[1] = np.minimum(counted[0], before_s), reach_s[1:] - reach_s[:-1]
         ends_s, lengths_s, _ = counted = counted[:, counted[1] > 0][:, ::-1]
-        breaks = np.flatnonzero(np.diff(ends_s) > lengths_s[1:] + JOINED_S) + 1
-        return [_period(*run) for run in np.split(counted, breaks, axis=1) if run.size]
+        [breaks] = (ends_s[1:] - ends_s[:-1] > lengths_s[1:] + JOINED_S).nonzero()
+        edges = pairwise([0, *(breaks + 1).tolist(), len(ends_s)])
+        return [_period(*counted[:, first:after]) for first, after in edges if first < after]
 
 
 def _part_before_s(span: FreeSpan, before_s: float) -> float:
-    return min(max(before_s - (span.end_s - span.length_s), 0.0), span.length_s)
+    part_s = before_s - (span.end_s - span.length_s)
+    return span.length_s if part_s > span.length_s else max(part_s, 0.0)
 
 
 def _period(ends_s: Floats, lengths_s: Floats, power_w: Floats) -> Period:
     since, until = (datetime.fromtimestamp(s, UTC) for s in (ends_s[0] - lengths_s[0], ends_s[-1]))
-    return Period(since, until, float(np.average(power_w, weights=lengths_s)) / 1e6)
+    return Period(since, until, float((power_w * lengths_s).sum() / lengths_s.sum()) / 1e6)

@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.pushers import Pushers
 from wattlease.control.servers.release_spread import release_spread_s
@@ -181,16 +181,9 @@ class Grants:
     def chase(self, now: LeaseTime) -> None:
         """Ask again where an answer is overdue, and bring in second relays."""
         self._lost |= [link.boot != 0 and not self.up(link, now) for link in self.links]
-        stalled = np.array([link.behind_since + self._patience_s < now for link in self.links])
-        owing = np.flatnonzero((self._server_table.owed_since <= now) & ~self._backed)
-        owing = owing[~self._server_table.acknowledged(owing)]
-        stranded = stalled[self._pushers.relay[owing]]
-        late = now - self._server_table.owed_since[owing] > self._timing.reach_s / 2
-        if late.sum() > max(self._most_backed, self._inventory.count / 2):
-            late[:] = False  # That is an overload, which twice the pushes would feed.
-        newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
-        self._backed[newly] = True
-        backers = _distinct(self._pushers.other(newly))
+        stalled = [link.behind_since + self._patience_s < now for link in self.links]
+        [owing] = ((self._server_table.owed_since <= now) & ~self._backed).nonzero()
+        backers = self._back_up(owing, np.array(stalled), now) if len(owing) else set()
         for index, link in enumerate(self.links):
             if index in backers:
                 self._renumber(link, now)
@@ -199,6 +192,17 @@ class Grants:
                 stalled[index] or not self.up(link, now)
             ):
                 self._grant(index, now)
+
+    def _back_up(self, owing: Ints, stalled: Mask, now: LeaseTime) -> set[int]:
+        """Give the overdue among these servers their second relays, and name those."""
+        owing = owing[~self._server_table.acknowledged(owing)]
+        stranded = stalled[self._pushers.relay[owing]]
+        late = now - self._server_table.owed_since[owing] > self._timing.reach_s / 2
+        if late.sum() > max(self._most_backed, self._inventory.count / 2):
+            late[:] = False  # That is an overload, which twice the pushes would feed.
+        newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
+        self._backed[newly] = True
+        return _distinct(self._pushers.other(newly))
 
     def _introduce(self, index: int, now: LeaseTime) -> None:
         link = self.links[index]
