@@ -18,15 +18,16 @@ from pool import OUT, Task
 
 CORES = {"virtual": 0, "realtime": 2, "cluster": 2}
 """That each batch of a lane owns."""
-LOAD = {"virtual": 1, "realtime": 0.75, "cluster": 0.75}
-"""How many it keeps busy, on average. journal/ci.md has the measurements."""
+LOAD = {"virtual": 1, "realtime": 0.4, "cluster": 0.4}
+"""How many are kept free of simulations for it. A batch in real time uses 0.6 on average, but in
+bursts, and simulations give way to those. journal/quick-checks.md has the measurements."""
 OTHER_LANES = ("lint", "make-test", "lowest")
 MAKE_TEST_WORKERS = 3
 """It has one core more, since it runs simulations beside tests in real time."""
 PACKAGES = ("lammps", "openmpi-bin", "slurm-wlm", "munge", "chromium", "prometheus", "mosquitto")
 REAL_KUBERNETES = "tests/adapters/kubernetes/test_control_plane.py"
 
-SHORTEST_BATCH_S, LONGEST_BATCH_S = 30, 150
+SHORTEST_BATCH_S, LONGEST_BATCH_S = 30, 240
 """Starting pytest takes about 2 s, and cores stand idle for up to one batch at the end."""
 UNKNOWN_FULL_S, UNKNOWN_QUICK_S = 40, 8
 OPEN_ENDED_S = 300

@@ -69,18 +69,27 @@ def announce(task, began):
         print(f"    The whole log is {task.file('log')}.")
 
 
+def used_s(task):
+    """Its CPU time. An install leaves no report, and counts as none."""
+    report = task.file("machine.json")
+    return json.loads(report.read_text())["used_s"] if report.exists() else 0
+
+
 def summarise(tasks, began):
     """Whether all is well."""
     lanes = defaultdict(list)
     for task in tasks:
         lanes[task.name.split("/")[0]].append(task)
-    print(f"\n{'lane':18}{'collected':>10}{'ran':>7}{'failures':>10}{'core-minutes':>14}")
+    print(
+        f"\n{'lane':18}{'collected':>10}{'ran':>7}{'failures':>10}{'core-minutes':>14}{'used':>7}"
+    )
     for lane, own in sorted(lanes.items()):
         print(
             f"{lane:18}{sum(len(task.tests) for task in own):10}"
             f"{sum(len(results_of(task)) for task in own):7}"
             f"{sum(len(failures_of(task)) for task in own):10}"
             f"{sum(max(task.cores, 1) * task.took_s for task in own) / 60:14.1f}"
+            f"{sum(map(used_s, own)) / 60:7.1f}"
         )
     failures = [failure for task in tasks for failure in failures_of(task)]
     outcomes = Counter(x["outcome"] for task in tasks for x in results_of(task).values())
