@@ -41,4 +41,21 @@ def measure(scenario):
 
 
 def main():
-    pass
+    parser = shared.options(__doc__)
+    parser.add_argument("--servers", type=shared.positive, default=12_000)
+    given = parser.parse_args()
+    table, sites = (
+        shared.Table(given),
+        [sized("rated", given.servers, x) for x in shared.seeds(given)],
+    )
+    scenarios = [replace(x, site=replace(x.site, ride_through_s=s)) for x in sites for s in RIDES_S]
+    for scenario, (accepted, figures) in shared.side_by_side(table, measure, scenarios, 1):
+        label = f"{scenario.site.ride_through_s} s"
+        table.require(accepted, f"{label}, seed {scenario.seed}: the booking was refused")
+        for name, (value, unit) in figures.items():
+            table.add(f"{label}: {name}", value, unit, min if unit == "MW" else max)
+    table.finish()
+
+
+if __name__ == "__main__":
+    main()
