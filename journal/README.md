@@ -273,3 +273,4 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
 - [command-start](command-start.md): how soon a command starts.
 - [least-speed](least-speed.md): a floor on a job's speed that holds with no leader, and what it costs an offer.
+- [paths](paths.md): what a server does by its own clock, and what a ride-through costs.

@@ -237,3 +237,13 @@ def test_an_agent_that_wakes_after_a_booked_fall_first_asks_for_a_lease(has_lead
         bench.grant(path=Path(1, 60, floor_s=-10))
     bench.wait(0.5)
     assert state(bench) == ((1000, True) if has_leader else (400, False))
+
+
+def test_a_server_vouches_only_for_seconds_that_it_has_read_throughout():
+    bench = with_grace()
+    assert bench.report.least_w == 0
+    bench.wait(20)
+    assert bench.report.least_w == 900
+    bench.now += 5
+    bench.wait(10)
+    assert bench.report.least_w == 0

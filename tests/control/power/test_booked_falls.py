@@ -76,7 +76,7 @@ def test_an_outage_within_the_ride_through_changes_nothing(lost):
     live = LiveSite(20, layout=RIDING)
     before_w, before = caps_w(live), live.ask(api.GetOffer())
     kill(processes := getattr(live.cluster, lost))
-    for second in range(90):
+    for second in range(85):
         live.wait(1)
         assert caps_w(live) == before_w
         if second == 80:

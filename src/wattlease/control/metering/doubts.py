@@ -4,8 +4,11 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, largest_sum
 from wattlease.control.bounds.readings import FRESH_RENEWALS
+from wattlease.control.limits import BASELINE_S
+from wattlease.control.metering.history import History
 from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import LOOK_BACK_S
 
 
 def server_doubts_w(snapshot: SiteSnapshot) -> tuple[Floats, Floats]:
@@ -36,6 +39,18 @@ def scope_doubts_w(snapshot: SiteSnapshot) -> Floats:
     if snapshot.inventory.site_metered and not snapshot.meter_fault:
         doubts_w[:, WHOLE_SITE] = 0
     return doubts_w
+
+
+def vouch_for_the_unheard(history: History, snapshot: SiteSnapshot) -> None:
+    """Servers that answer again say how low they can have been, so no offer waits for 10 s more."""
+    inventory, envelope = snapshot.inventory, snapshot.envelope
+    age_s = (LOOK_BACK_S - BASELINE_S) / 2
+    heard = envelope.standing.heard > snapshot.now - age_s
+    trusted = heard & ~(snapshot.draws.blind | envelope.changes.unmoved)
+    least_w = inventory.by_scope(envelope.server_table.readings["least_w"] * trusted)
+    until_s = snapshot.calendar_s - age_s
+    for spans, each_w in zip(history.free, least_w.tolist(), strict=True):
+        spans.vouch(snapshot.calendar_s - LOOK_BACK_S + age_s, until_s, each_w)
 
 
 def explained_w(snapshot: SiteSnapshot, scope: int) -> float:

@@ -70,6 +70,14 @@ class FreeSpans:
                 over_w=span.over_w + less_w,  # It may have fallen silent first, and off later.
             )
 
+    def vouch(self, since_s: float, until_s: float, least_w: float) -> None:
+        """Power turns out to have been at least this high between those calendar times."""
+        for back in range(1, len(self._spans) + 1):
+            if (span := self._spans[-back]).end_s - span.length_s < since_s:
+                return
+            if span.end_s <= until_s and span.under_w > span.power_w - least_w:
+                self._spans[-back] = replace(span, under_w=max(span.power_w - least_w, 0.0))
+
     def newest(self, before_s: float = NEVER) -> list[FreeSpan]:
         """Oldest first, from a little over a baseline's worth before a calendar time."""
         taken, covered_s = [], 0.0

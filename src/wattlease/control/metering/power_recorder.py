@@ -6,11 +6,12 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.decisions import Decisions
+from wattlease.control.limits import BASELINE_S
 from wattlease.control.load.keeper import LoadKeeper
 from wattlease.control.metering.baselines import Baselines
 from wattlease.control.metering.cadence import SampleCadence
 from wattlease.control.metering.crashes import Crashes
-from wattlease.control.metering.doubts import scope_doubts_w
+from wattlease.control.metering.doubts import scope_doubts_w, vouch_for_the_unheard
 from wattlease.control.metering.history import History
 from wattlease.control.metering.holds import HallHolds
 from wattlease.control.metering.sampling import Sampler
@@ -85,7 +86,7 @@ class PowerRecorder:
             now,
         )
         self.work_share = self.history.work_share
-        self._untraced = False
+        self._untraced, self._many_silent_at = False, LONG_AGO
 
     def sample(self, snapshot: SiteSnapshot, overcount_j: Floats) -> bool:
         """True if a second is complete. Earlier samples had `overcount_j` too much in each hall."""
@@ -114,6 +115,10 @@ class PowerRecorder:
         doubts_w = scope_doubts_w(snapshot) if history.is_free.any() else None
         history.add(self._sampler.take(snapshot, self.work_share), doubts_w, self._overcount_j)
         self._overcount_j = 0.0
+        if np.count_nonzero(snapshot.silent) > self.inventory.few:
+            self._many_silent_at = now
+        if now < self._many_silent_at + BASELINE_S:
+            vouch_for_the_unheard(history, snapshot)
 
     def trace(self, now: LeaseTime) -> None:
         """Each round, and never while a request waits: log what the open events have seen."""
