@@ -27,7 +27,7 @@ from wattlease.control.power.commitments import Commitments
 from wattlease.control.power.ladder import RUNGS, Curve, Ladder
 from wattlease.control.power.slots import NEAR_S
 from wattlease.control.servers.graces import Graces
-from wattlease.control.servers.paths import Falls
+from wattlease.control.servers.paths import FallTimes
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
 from wattlease.ledger.state import Ledger
@@ -96,7 +96,7 @@ class BookedFalls:
             self._made_for, self._made_at = (terms, basis), now
         return stale
 
-    def _send(self, falls: Falls, now: LeaseTime) -> None:
+    def _send(self, falls: FallTimes, now: LeaseTime) -> None:
         if (sent := self.server_table.falls) is None or now >= self._sent_at + AFRESH_S:
             self._sent_at = now
             self.server_table.book(falls, slice(None))
@@ -104,12 +104,12 @@ class BookedFalls:
         close = np.isclose(falls, sent, rtol=0, atol=WORTH_SENDING_S)
         moved = ~(close[0] & close[1])
         if moved.any():
-            self.server_table.book(Falls(*np.where(moved, falls, sent)), moved)
+            self.server_table.book(FallTimes(*np.where(moved, falls, sent)), moved)
 
 
-def falls_for(booked: list[Limit], view: SiteSnapshot) -> Falls:
+def falls_for(booked: list[Limit], view: SiteSnapshot) -> FallTimes:
     """Nothing rises with no leader, so only each server's first cap and first floor matter."""
-    ladder, falls = Ladder(view), Falls.never(view.inventory.count)
+    ladder, falls = Ladder(view), FallTimes.never(view.inventory.count)
     from_caps, graces = cache(ladder.from_caps), view.envelope.server_table.graces
     paced = ramp_limit.has_minute_limit(view.inventory.site)
     flights = leaderless.flights(booked, view) if paced else {}

@@ -12,18 +12,20 @@ from wattlease.model.timing import LeaseTime
 PATH = np.dtype(PATH_FIELDS)
 
 
-class Falls(NamedTuple):
+class FallTimes(NamedTuple):
     """By server, on the leader's clock. `Path` explains them."""
 
     cap_at: Floats
     floor_at: Floats
 
     @classmethod
-    def never(cls, count: int) -> "Falls":
+    def never(cls, count: int) -> "FallTimes":
         return cls(np.full(count, NEVER), np.full(count, NEVER))
 
 
-def packed(graces: Graces | None, falls: Falls | None, servers: Ints, since: LeaseTime) -> bytes:
+def packed(
+    graces: Graces | None, falls: FallTimes | None, servers: Ints, since: LeaseTime
+) -> bytes:
     """`Grant.paths` for the relay that serves these."""
     holds = graces is not None and graces.chosen
     if not (holds or falls):

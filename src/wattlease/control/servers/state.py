@@ -8,7 +8,7 @@ from wattlease.control.servers.asked_saves import AskedSaves
 from wattlease.control.servers.ceilings import Ceilings
 from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.inventory import Inventory
-from wattlease.control.servers.paths import Falls
+from wattlease.control.servers.paths import FallTimes
 from wattlease.control.servers.readings import READING, ServerReadings
 from wattlease.control.servers.switches import SwitchStates
 from wattlease.model import leases
@@ -59,7 +59,7 @@ class ServerTable:
         self.inherited = inherited
         """The most that earlier leaders have granted, if the log says."""
         self.graces = Graces.inherited(count, longest_s, inherited, now) if longest_s else None
-        self.falls: Falls | None = None
+        self.falls: FallTimes | None = None
         self.path_number = 0
         """That of the booked falls. While it is 0, servers keep an earlier leader's."""
 
@@ -166,7 +166,7 @@ class ServerTable:
         self.table_number += 1
         self.graces, self.changed[:] = graces, True
 
-    def book(self, falls: Falls | None, servers: Mask | slice) -> None:
+    def book(self, falls: FallTimes | None, servers: Mask | slice) -> None:
         """These servers get theirs with their next renewals."""
         self.table_number += 1
         self.falls, self.path_number, self.changed[servers] = falls, self.table_number, True
