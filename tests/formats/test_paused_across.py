@@ -19,7 +19,16 @@ from tests.formats.installs import (
     in_history,
 )
 from tests.runner.conftest import yard  # noqa: F401
-from tests.runner.harness import advances, eventually, pause, scan, snapshot, stands_still, throttle
+from tests.runner.harness import (
+    advances,
+    eventually,
+    pause,
+    scan,
+    snapshot,
+    stands_still,
+    throttle,
+    throttle_of,
+)
 from tests.runner.slices import slicers, workers
 from tests.runner.test_diskless_pauses import failing
 from wattlease.model.jobs import JobSpec
@@ -113,6 +122,24 @@ def test_a_job_that_an_earlier_release_paused_is_adopted_and_throttled(yard, tmp
     server = Server(yard, tmp_path, how, in_use)
     server.check_orders(server.adopt_paused())
     assert (yard.folder / "a/ranks/1-1/unpaused").is_symlink()
+
+
+@pytest.mark.parametrize("disk_too", [False, True], ids=["in memory", "on the disk too"])
+def test_a_throttle_can_be_lifted_after_an_old_jobs_files_are_lost(yard, tmp_path, disk_too):  # noqa: F811
+    server = Server(yard, tmp_path, "slice", in_use=6)
+    (runner := server.adopt_paused()).resume()
+    eventually(lambda: scan(runner).least_share < 1)
+    throttle(runner, 0.1)
+    shutil.rmtree(runner._memory.path)
+    if disk_too:
+        shutil.rmtree(server.places[0])
+    (program,) = workers("stepper", yard.folder, 1)
+    eventually(lambda: is_stopped(program, runner))
+    (runner := server.new()).moves_old_ranks = True
+    eventually(lambda: scan(runner) and throttle_of(runner).is_ready() != disk_too, 10)
+    throttle_of(runner).set_share(1)
+    eventually(lambda: set(server.slicers().values()) <= {WAITING})
+    eventually(lambda: not is_stopped(program, runner))
 
 
 def test_another_schedulers_job_is_forgotten_so_that_the_leader_hands_it_over(yard, tmp_path):  # noqa: F811

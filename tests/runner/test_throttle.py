@@ -152,3 +152,11 @@ def test_a_jobs_floor_is_known_to_the_next_agent_and_to_a_guard_with_no_disk(yar
     runner.launch(replace(start, floor=SpeedFloor(3000.0, 0.6)))
     assert (scan(yard.runner()).least_w, scan(runner).least_share) == (3000.0, 0.6)
     assert RankInMemory(runner._memory, "a", runner._calendar).least_w() == 3000.0
+
+
+@pytest.mark.parametrize("allowed", [True, False])
+def test_a_changed_leave_to_probe_by_slices_holds_for_a_job_that_runs_already(yard, allowed):
+    before = yard.runner(cgroups=False, probe_by_slices=not allowed)
+    before.launch(yard.start(shell("exec sleep 900", pause="slice")))
+    assert scan(before).throttle_stops == allowed
+    assert scan(yard.runner(cgroups=False, probe_by_slices=allowed)).throttle_stops != allowed

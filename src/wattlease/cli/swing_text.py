@@ -16,7 +16,10 @@ CURES = {
     "least_speed": "it has a least speed, and should allow a lower one",
     "never_paused": "it may never be paused, and should allow a throttle",
     "too_large": "its servers can only throttle in pulses, and it is too large for that",
-    "unmeasured": "its throttle has yet to be measured, at a quiet time with room in the ramp",
+    "unmeasured": (
+        "its throttle has yet to be measured, at a quiet time with room in the ramp. "
+        "If such servers have no GPUs and no job with a CPU quota, set `probe_by_slices`"
+    ),
     "no_throttle": "its servers have no throttle that works: see `wattlease doctor`",
     "slow_pause": "it needs a longer deadline, or shorter steps",
 }

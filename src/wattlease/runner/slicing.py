@@ -42,6 +42,7 @@ class Slices(Struct, frozen=True):
     trust_clock: bool
     clock_error_s: float
     probe_by_slices: bool = False
+    """Whatever the site says now, since the job began under a release that did so."""
 
     def position_s(self, calendar_s: float) -> float:
         """The time since the last slice began. The phase follows from the name alone."""
