@@ -1,6 +1,6 @@
 """When the leader may try its levers on running jobs, and in what order."""
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Mask
+from wattlease.control.arrays import LONG_AGO, NEVER, Ints, Mask
 from wattlease.control.decisions import Decisions
 from wattlease.control.frozen import freeze
 from wattlease.control.metering.cap_probes import CapProber
@@ -45,6 +45,8 @@ class Probes:
         self._seen_token = 0
         """Later instances have been placed since the last round."""
         self._placed_at = LONG_AGO
+        self._tokens: Ints = allocations.token.copy()
+        """Each server's instance, as of the last round."""
 
     @property
     def busy(self) -> bool:
@@ -68,6 +70,7 @@ class Probes:
         now, last_token = snapshot.now, self._ledger.state.last_token
         if last_token != self._seen_token:
             self._seen_token, self._placed_at = last_token, now
+        self._spare_newcomers(snapshot.allocations.token)
         starting = now < max(self._placed_at, self._ramp.raised_at) + STARTING_S
         self._give_turns(snapshot, parking)
         free = self._is_free(now)
@@ -75,6 +78,12 @@ class Probes:
         spare_w = NEVER if spare_load_w < 0 else spare_load_w
         self.caps.tick(snapshot, free, starting, spare_w)
         self.throttles.tick(snapshot, free, self.caps.in_hand, starting, spare_w)
+
+    def _spare_newcomers(self, tokens: Ints) -> None:
+        """A probe chose a job that can bear it. The next one on that server may not."""
+        same, self._tokens = tokens == self._tokens, tokens.copy()
+        self.caps.capped = self.caps.capped & same
+        self.throttles.throttled = self.throttles.throttled & same
 
     def _give_turns(self, snapshot: SiteSnapshot, parking: bool) -> None:
         now, long_limits = snapshot.now, self.long_limits
