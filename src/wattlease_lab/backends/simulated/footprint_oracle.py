@@ -46,8 +46,8 @@ class FootprintOracle:
         if len(servers) == len(self._gated_at):
             self._gated_at[servers] = now
 
-    def lowered(self, server: int, cap_w: float, paused: bool, now: float) -> None:
-        """A lease has made an agent set this cap, or pause its job.
+    def lowered(self, server: int, cap_w: float, held_back: bool, now: float) -> None:
+        """A lease has made an agent set this cap, or throttle or pause its job.
 
         That lowers nothing if the job has ended, or has yet to come up to its draw.
         """
@@ -55,8 +55,8 @@ class FootprintOracle:
         draw_w, wanted_w = plant.capped_draws()[server], plant.wanted_w()[server]
         at_work = plant.physics.running[server] and draw_w > BITES * wanted_w
         bites = not self._site.smooth and cap_w < BITES * draw_w
-        if at_work and (paused or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:
-            how = "paused" if paused else f"capped at {cap_w:.0f} W"
+        if at_work and (held_back or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:
+            how = "throttled or paused" if held_back else f"capped at {cap_w:.0f} W"
             self._lowerings.append((now, f"{self._site.servers[server].name} was {how}"))
 
     def check(self, claims: list[AskedHold], zero: float) -> Iterator[Finding]:

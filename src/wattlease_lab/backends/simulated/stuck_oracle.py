@@ -40,10 +40,11 @@ class StuckOracle:
         if not server.up or not server.oracle.lapsed:
             return False
         hardware = server.agent.hardware
-        held_back = hardware.paused or hardware.share() < 1
         if self._cluster.plant.speed_caps_w()[index] > server.kind.min_cap_w:
             return False  # Its job's least speed allows no throttle.
-        return bool((rank := hardware.scan()) and rank.job in self._lone_jobs and not held_back)
+        if not (rank := hardware.scan()) or rank.job not in self._lone_jobs or hardware.paused:
+            return False
+        return rank.pausable or hardware.share() > rank.least_share + server.oracle.watts_share
 
 
 def _is_lone(job: Running, site: Site) -> bool:

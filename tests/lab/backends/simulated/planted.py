@@ -38,6 +38,16 @@ class BlindlyRisingAgent(Agent):
         return True
 
 
+class UnthrottlingAgent(Agent):
+    """Takes its safe cap for enough once its lease has ended."""
+
+    def _lapse_if_due(self, now):
+        lapses = self._lapses
+        super()._lapse_if_due(now)
+        if self._lapses > lapses and self._throttler.level_w:
+            self._throttler.loosen(self._kind.min_cap_w, now)
+
+
 class HastyNode(Node):
     def must_recover(self):
         return False
@@ -81,6 +91,7 @@ BUGS = {
     ),
     "a lease timed from receipt": Parts(agent=ReceiptTimedAgent),
     "a raise without compare-and-set": Parts(agent=BlindlyRisingAgent),
+    "a throttle that ends with its lease": Parts(agent=UnthrottlingAgent),
     "voting before catching up": Parts(replica=replica(node_type=HastyNode)),
     "a read without a quorum": Parts(replica=replica(node_type=LoneReadingNode)),
     "a move started again after failover": Parts(replica=replica(leader_type=RestartingLeader)),

@@ -27,6 +27,10 @@ CHANCES = {
     "acknowledging one copy": ({"copies"}, {"standard": "drill"}),
     "a lease timed from receipt": ({"lease"}, {"sim_faults": (SimFault("stall", 2, 6),)}),
     "a raise without compare-and-set": ({"lease"}, {"sim_faults": (SimFault("flap", END_S, 3),)}),
+    "a throttle that ends with its lease": (
+        {"lease"},
+        {"sim_faults": (SimFault("stall", EVENT_S + 1, 6),)},
+    ),
     "voting before catching up": (
         {"reads"},
         {"sim_faults": (SimFault("amnesia", EVENT_S - 2, 8),)},
