@@ -68,8 +68,8 @@ def test_a_small_drop_with_a_short_deadline_does_not_pause_the_site(tmp_path):
     work_rate, work_full, site_w = (
         meter.columns[name][meter.t_s >= 12] for name in ("work_rate", "work_full", "site_w")
     )
-    assert meter.columns["paused_servers"].max() > 0
-    assert (work_rate / work_full).min() > 0.9 and site_w.min() > 0.8 * site_w[0]
+    assert 0 < meter.columns["paused_servers"][meter.t_s > 0].max() < 384 / 3
+    assert (work_rate / work_full).min() > 0.92 and site_w.min() > 0.8 * site_w[0]
 
 
 @pytest.mark.full

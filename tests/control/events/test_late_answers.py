@@ -11,16 +11,16 @@ from wattlease_lab.scenario.schema import JobGroup
 SERVERS = 40
 
 
-def deepest_drop_mw(slowest_s):
+def deepest_drops_mw(slowest_s):
     """The answers to the trigger arrive evenly, the last of them after `slowest_s`.
 
-    It is the drop that is ordered. How much of it shows depends on how soon it is given back.
+    Gives the drop that the leader knows to be ordered, and the deepest that the plant shows.
     """
     live = LiveSite(SERVERS, jobs=(JobGroup("work", SERVERS, pause="default"),))
     cluster, before_mw = live.cluster, live.power_mw()
     book(live, "r", 0.35 * before_mw)
     live.wait(3)
-    relays = frozenset(relay.name for relay in cluster.relays)
+    relays, since = frozenset(relay.name for relay in cluster.relays), live.world.calendar()
     cluster.network.conditions += [
         NetworkConditions(node=x.name, receivers=relays, distance_s=slowest_s * (1 - n / SERVERS))
         for n, x in enumerate(cluster.servers)
@@ -31,12 +31,16 @@ def deepest_drop_mw(slowest_s):
     for _ in range(280):
         live.wait(0.02)
         lowest_w = lowest_w.clip(max=live.leader.latest.cap_w)
-    return before_mw - live.leader.latest.draws.running_w(lowest_w).sum() / 1e6
+    ordered_mw = live.leader.latest.draws.running_w(lowest_w).sum() / 1e6
+    return before_mw - ordered_mw, before_mw - live.window_mw(since, live.world.calendar()).min()
 
 
 @pytest.mark.slow
 def test_answers_that_take_up_to_800_ms_make_a_firing_no_deeper():
-    assert max(deepest_drop_mw(0.6), deepest_drop_mw(0.8)) < 1.03 * deepest_drop_mw(0.0)
+    prompt, late, latest = map(deepest_drops_mw, (0.0, 0.6, 0.8))
+    assert max(late[0], latest[0]) < 1.01 * prompt[0]
+    # The caps go on falling until the surplus is given back, which waits for the last answers.
+    assert late[1] < 1.03 * prompt[1] and latest[1] < 1.06 * prompt[1]
 
 
 @pytest.mark.slow

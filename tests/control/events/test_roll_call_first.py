@@ -106,7 +106,8 @@ def test_an_offer_leaves_slow_relays_time_for_the_roll_call():
         return live.event("?", 1, drop_mw=99).feasible_mw
 
     # Half the servers can be ordered, and the cover for ignored throttles comes out of that half.
-    assert 0.2 < offer_mw(LIMIT_MW) / offer_mw(None) < 0.5
+    # Nine servers would give 0.17, and eleven 0.32.
+    assert 0.2 < offer_mw(LIMIT_MW) / offer_mw(None) < 0.3
 
 
 def test_servers_that_are_lost_as_their_orders_leave_cost_a_fall_but_no_false_promise():

@@ -11,6 +11,9 @@ from wattlease_lab.scenario.schema import JobGroup, PhysicsSettings
 
 pytestmark = [pytest.mark.full, pytest.mark.virtual]
 
+SETTLED_LOOKS = 55
+"""A dip of 4 s, the throttle's check, and a report."""
+
 
 def truths_and_bounds_w(**physics):
     """At each look while a job is throttled."""
@@ -23,6 +26,8 @@ def truths_and_bounds_w(**physics):
             looks.append((live.power_mw() * 1e6, witnessed(view, [WHOLE_SITE]).high_w[WHOLE_SITE]))
     true_w, high_w = np.transpose(looks)
     assert high_w.max() <= 1.03 * 12 * WORK.busy_w
+    # Readings lag a fall and lead the return from a dip. After that, it must be close again.
+    assert (high_w <= 1.03 * true_w)[SETTLED_LOOKS:].all() and len(true_w) > 2 * SETTLED_LOOKS
     return true_w, high_w
 
 

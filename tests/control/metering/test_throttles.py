@@ -221,6 +221,30 @@ def test_a_type_that_loses_its_throttle_is_found_out_and_so_is_its_repair(pause,
     wait_until_left_is(live, 0)
 
 
+@pytest.mark.parametrize("deadline_s", [1, 10])
+@pytest.mark.parametrize(
+    "after_s", [0.1, 1.5, 4.2], ids=["as it falls", "in the dip", "at its end"]
+)
+def test_a_whole_offer_is_kept_in_a_probe_that_loses_the_leader_and_a_server(
+    after_s, deadline_s, monkeypatch
+):
+    """The audits begin once a site is steady, and end before its next probe."""
+    monkeypatch.setattr(throttle_probes, "AGAIN_S", 60.0)
+    live = LiveSite(SERVERS, jobs=(JobGroup("work", SERVERS, pause="default"),))
+    while not (probed := throttled(live.cluster)).any():
+        live.wait(0.05)
+    live.wait(after_s)
+    event = live.take_offer("e", deadline_s, hold_s=10)
+    agent = live.cluster.servers[probed.argmax()].agent
+    agent.kill()
+    live.cluster.leader().kill()
+    live.world.after(5, agent.revive)
+    live.assert_kept(event)
+    monkeypatch.undo()
+    live.settle()
+    assert not throttled(live.cluster).any()
+
+
 def wait_until_left_is(live, left):
     until_s = live.world.t_s + 2 * throttle_probes.AGAIN_S
     while live.status().throttles[0].left != left:
