@@ -18,6 +18,7 @@ from wattlease.adapters.kubernetes.tenants import NodeTenants, PodFacts, PodRead
 from wattlease.kube.client import LIVE_PODS, KubeApi, Mirror
 from wattlease.kube.objects import BatchJob, CronJob, KubeNode, KubeObject, Pod
 from wattlease.kube.pods import OUR_KEYS, PREFIX
+from wattlease.model.schedulers import part_of
 from wattlease.model.site import Site
 
 SEAT = f"/apis/coordination.k8s.io/v1/namespaces/{HOME}/leases/adapter"
@@ -67,12 +68,14 @@ class KubernetesAdapter(SeatedAdapter):
         cluster: ClusterApi,
         log: LogPort,
     ) -> None:
+        site = part_of(site, "kubernetes")
+
         def activate(faults: Faults, settled_at: float, now: float) -> PodPass:
             lost = LostTime(settled_at, settings.poll_s)
             return PodPass(site, settings, mirrors, cluster, self.keeper, faults, lost, now)
 
         seat = AdapterSeat(name, LeaseBoard(mirrors.api), settings.poll_s)
-        super().__init__(site, seat, activate, cluster, log)
+        super().__init__("kubernetes", site, seat, activate, cluster, log)
         self.keeper: GateKeeper = GateKeeper(PodGate(mirrors.api), settings, cluster, self._faults)
 
     def step(self, now: float) -> None:
@@ -120,7 +123,7 @@ class PodPass:
     def _follow(self, now: float) -> None:
         mirrors, trying, servers = self._mirrors, self._faults.trying, self._site.index_of
         pods = [facts for facts in self._reader.read(mirrors.pods.current()) if not facts.system]
-        nodes = {x.metadata.name: x for x in mirrors.nodes.current() if x.metadata.name in servers}
+        nodes = {x.metadata.name: x for x in mirrors.nodes.current()}
         placed = [facts for facts in pods if facts.pod.spec.node_name in servers]
         unplaced = [facts for facts in pods if not facts.pod.spec.node_name]
         busy = tuple({facts.pod.spec.node_name for facts in placed})
@@ -128,7 +131,7 @@ class PodPass:
         heard = self._keeper.heard
         needed = heard[1] if heard and now < heard[0] + LEADER_LOST_S else None
         jobs = mirrors.jobs.current()
-        ours = [facts for facts in pods if facts.opted_in or facts.pod.spec.node_name in servers]
+        ours = [facts for facts in pods if facts.gated or facts.pod.spec.node_name in servers]
         hurried = self._lend(TimedJobs(jobs, ours, waiting), busy, needed is not None, now)
         if needed is None or hurried is None:
             return
