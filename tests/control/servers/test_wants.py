@@ -43,3 +43,13 @@ def test_a_job_that_nobody_has_watched_is_estimated_like_its_workload_and_bounde
         tops_w.append(view.top_w[new])
     assert max(estimates_w) == pytest.approx(work.true_busy_w, rel=0.04)
     assert max(tops_w) >= work.busy_w
+
+
+@pytest.mark.parametrize("mean_w", [6400, 6250, 6100])
+def test_a_crest_over_the_declared_one_counts_before_a_whole_swing_has_been_watched(mean_w):
+    work = JobProfile("work", GPU.name, 6000, 0.5, swing=0.03, swing_period_s=16)
+    live = LiveSite(4, workloads=(work,), jobs=(JobGroup("work", 1, nodes=4),))
+    snapshot, seen = live.snapshot(), {"want_w": mean_w, "peak_w": 6400, "watched_s": 8}
+    readings = {name: np.full(4, value, np.float32) for name, value in seen.items()}
+    [want_w] = snapshot.profiles.want_w(snapshot.allocations, readings, np.ones(4, bool))
+    assert want_w * (1 + work.swing) >= 6399

@@ -89,7 +89,10 @@ class Profiles:
         most_w = np.maximum(mean_w / np.maximum(1 - swing, 0.1), seen_w)
         refuted = np.where(slow, peak_w, mean_w) > declared_w * (1 + swing + bias)
         refuted |= ~slow & ~early & (seen > 0) & (most_w * (1 + bias) < declared_w)
-        unsure_w = np.where(refuted, np.maximum(most_w, seen_w), declared_w)
+        # A mean that sinks through a trough takes nothing back from the crest that was seen.
+        crested = peak_w > declared_w * (1 + swing + bias)
+        unsure_w = np.where(crested, peak_w / (1 + swing), declared_w)
+        unsure_w = np.where(refuted, np.maximum(most_w, seen_w), unsure_w)
         return np.where(whole, np.where(apart, seen_w, usual_w), unsure_w)
 
     def _telling(
