@@ -62,9 +62,6 @@ class Changes:
         self._failed_at = np.full(count, LONG_AGO)
         self._reading_w: Floats = np.zeros(count, np.float32)
         self._moved_at = np.full(count, LONG_AGO)
-        self._sequence: Ints = np.zeros(count, np.uint32)
-        self._answered_at = np.full(count, LONG_AGO)
-        """Its last answer to an order. That repeats the last reading, without asking the meter."""
         self._tried_s = self._ratings.cap_check_s + self._timing.renew_s
         self._misread = self._ratings.meter_bias + 2 * self._ratings.meter_noise + 1e-3
         self._by_run, self._rising, self._silent = np.zeros((3, count), bool)
@@ -161,12 +158,8 @@ class Changes:
         cap_w = np.maximum(standing.cap_w, self._inventory.knee_w)
         return over | (draw_w > cap_w * (1 + self._misread))
 
-    def note_readings(
-        self, standing: Standing, draw_w: Floats, sequence: Ints, draws: Draws
-    ) -> None:
-        answered = np.flatnonzero(sequence != self._sequence)
-        self._sequence[answered] = sequence[answered]
-        self._answered_at[answered], was_unmoved = standing.heard[answered], self.unmoved
+    def note_readings(self, standing: Standing, draw_w: Floats, draws: Draws) -> None:
+        was_unmoved = self.unmoved
         still = (draw_w == self._reading_w) & standing.running & bool(self._ratings.meter_noise)
         self._moved_at[np.flatnonzero(~still)], self._reading_w = standing.now, draw_w
         least_w = np.minimum(draws.low_w, standing.cap_w) * (1 - self._misread)
@@ -175,7 +168,8 @@ class Changes:
         if low.any():
             frozen_at = self._moved_at + FROZEN_S + self._ratings.meter_lag_s
             self.frozen = low & (standing.heard > frozen_at)
-            read_again = standing.heard > np.maximum(self._moved_at, self._answered_at)
+            # An answer to an order or a task repeats the last reading, without asking the meter.
+            read_again = (standing.heard > self._moved_at) & ~standing.flagged(leases.UNASKED)
             self.unmoved = (low & (read_again | was_unmoved)) | self.frozen
 
     def likely_cap_w(self, standing: Standing, draws: Draws) -> Floats:

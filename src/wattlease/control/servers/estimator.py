@@ -183,7 +183,7 @@ class Estimator:
             self._metered(standing, draws, verified),
             self._server_table.readings["draw_w"],
         )
-        changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
+        changes.note_readings(standing, mean_w, draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
         quiet_since, graces = self._sightings.quiet_since, self._server_table.graces
         leased_from = graces.put_off(quiet_since) if graces else quiet_since
