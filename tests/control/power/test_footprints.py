@@ -67,6 +67,17 @@ def test_no_reserve_is_sold_whose_firing_would_stop_a_bookings_time_limits():
     live.assert_kept(booked)
 
 
+def test_a_standing_limit_that_would_stop_them_is_offered_a_floor_that_holds_no_job_back():
+    live, booked = booking_that_counts_on_time_limits()
+    terms = StandingLimitRequest("feed?", 0.1, 4)
+    refused = live.ask(api.BookStandingLimit(terms))
+    assert refused.result == "refused" and refused.feasible_floor_mw >= 20 * GPU.peak_w / 1e6
+    terms = replace(terms, id="feed", floor_mw=refused.feasible_floor_mw)
+    assert live.ask(api.BookStandingLimit(terms)).result == "accepted"
+    live.ask(api.SetLimit("feed", 1, terms.floor_mw))
+    live.assert_kept(booked)
+
+
 def test_no_job_restarts_on_a_time_limit_that_its_own_restore_would_stop():
     live = LiveSite(jobs=HALF_FULL, layout={"storage_gb_per_s": 1.0})
     terms = {"checkpoint": "api", "checkpoint_gb": 80, "time_limit_s": 200}

@@ -15,7 +15,7 @@ from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.power.bands import Band
 from wattlease.control.power.commitments import Commitments
-from wattlease.control.power.floor_cache import most_w
+from wattlease.control.power.floor_cache import harmless_w
 from wattlease.control.power.remedies import Remedy
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.standing import StandingAnswered, StandingRecord
@@ -155,7 +155,7 @@ def _lowest_borne_w(band: Band, agenda: Agenda) -> float | None:
     def is_borne(floor_w: float) -> bool:
         return not gate.objection(agenda, agenda.claiming(replace(band, floor_w=floor_w)))
 
-    low_w, high_w = band.floor_w, most_w(agenda.floor_cache.snapshot, band.scope)
+    low_w, high_w = band.floor_w, harmless_w(agenda.floor_cache.snapshot, band.scope)
     if high_w <= low_w or not is_borne(high_w):
         return None
     for _ in range(HALVINGS):

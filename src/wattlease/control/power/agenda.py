@@ -14,7 +14,7 @@ from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.limits import Limit, lead_s, quick_s
 from wattlease.control.power.bands import Band
 from wattlease.control.power.depths import Depths
-from wattlease.control.power.floor_cache import FloorCache
+from wattlease.control.power.floor_cache import FloorCache, harmless_w
 from wattlease.control.power.footprints import Footprint, Footprints, HeldTime
 from wattlease.control.power.load import ENDING_S, SLIP_S
 from wattlease.control.power.slots import (
@@ -119,7 +119,8 @@ class Agenda:
     @cached_property
     def holds(self) -> list[Footprint]:
         """The footprints of caps and pauses. A job that is parked passes the gate to come back."""
-        bands = (band.limit for band in self.standby.bands)
+        snapshot, limits = self.floor_cache.snapshot, (band.limit for band in self.standby.bands)
+        bands = (x for x in limits if x.lowest_w < harmless_w(snapshot, x.scope))
         return self.footprints.of([*self.limits, *bands, *filter(None, [self._delay])], {})
 
     @cached_property
