@@ -1,11 +1,13 @@
 """Settings of earlier releases that no longer have any effect."""
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.daemons.rig import small_site
 from wattlease.cli.main import app
 from wattlease.config import sitefile
+from wattlease.model.timing import Ratings
 
 LINES = ['slice_gap_mw = "any"', 'slice_gap_mw = "3.3MW"', "slice_overshoot = 0"]
 
@@ -29,3 +31,14 @@ def test_a_check_names_the_line_and_the_step(files):
     said = " ".join(result.stderr.split())
     assert result.exit_code == 0
     assert f"old.toml:2: {key} has no effect" in said and "delete this line" in said
+
+
+def test_a_retired_rating_is_dropped_with_a_warning_and_the_others_are_kept(tmp_path):
+    site = replace(small_site(), ratings=Ratings(cap_settle_s=1.5))
+    text = sitefile.dumps(site).replace("[ratings]", "[ratings]\nresume_cost_s = 0.1")
+    (path := tmp_path / "site.toml").write_text(text)
+    result = CliRunner().invoke(app, ["check", str(path)])
+    assert result.exit_code == 0 and "resume_cost_s has no effect" in " ".join(
+        result.stderr.split()
+    )
+    assert sitefile.load(path).ratings == site.ratings

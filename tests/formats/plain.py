@@ -3,7 +3,7 @@
 import msgspec
 
 RETIRED = {
-    *("slice_gap_mw", "slice_overshoot", "needs_slice_gap_mw"),
+    *("slice_gap_mw", "slice_overshoot", "needs_slice_gap_mw", "resume_cost_s"),
     *("phase_s", "slice_terms", "stop", "stops", "last_sampled", "last_unsliced", "blur_w"),
 }
 """Fields that served slices and measured stops, up to format 6."""
