@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
 from wattlease.control.power import gate
-from wattlease.control.power.admission import Admission, FirmOffer, least_offer
+from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.firm_offers import FirmOffer, least_offer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
 from wattlease.ledger.entries import EventAmended, ScheduleAnswered
@@ -78,12 +79,13 @@ class ScheduleTrial:
     def judge_next(self, snapshot: SiteSnapshot) -> None:
         place, event = self._unjudged.popleft()
         [limit], agendas = self._commitments.parts(event), self._events.agendas
-        if fault := self._fault(event, limit, snapshot):
+        if fault := self._fault(limit, snapshot):
             fits, firm = False, FirmOffer(0.0, fault)
         else:
             agenda, wary = agendas.current(snapshot), agendas.for_offer(snapshot)
             fits = self._admission(agenda, limit).accepts()
             firm = least_offer(self._admission(x, limit).offer() for x in wary)
+            firm = firm.in_doubt(*self._events.baselines.unproved_of(snapshot, event))
         floor_w = limit.baseline_w - firm.drop_w
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))
@@ -95,7 +97,7 @@ class ScheduleTrial:
             baseline_mw=event.baseline_w / 1e6,
             feasible_mw=max(drop_w, 0.0) / 1e6,
             feasible_limit_mw=floor_w / 1e6 if firm.drop_w else None,
-            reason=None if fits else firm.limited_by,
+            reason=None if fits else firm.explained,
             since=self._effective if asked.start < self._effective else None,
         )
 
@@ -159,12 +161,12 @@ class ScheduleTrial:
     def _others(self) -> list[EventRecord]:
         return [event for event in self._commitments.events() if event.schedule != self.request.id]
 
-    def _fault(self, event: EventRecord, limit: Limit, snapshot: SiteSnapshot) -> str | None:
+    def _fault(self, limit: Limit, snapshot: SiteSnapshot) -> str | None:
         fault = snapshot.unpromisable(limit.scope, limit.start)
         just_elected = snapshot.now < self._events.server_table.since + LATE_S
         if just_elected and (fault or snapshot.scheduler_silent):
             raise ProblemError("unavailable", fault or "the scheduler's adapter has not reported")
-        return fault or self._events.baselines.refusal(snapshot, event)
+        return fault
 
     def _sort(self, place: int, snapshot: SiteSnapshot) -> _Draft | None:
         """Answer an interval that needs no judging, or else draft its event."""
