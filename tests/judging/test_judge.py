@@ -131,3 +131,14 @@ def test_short_deep_parts_do_not_hide_between_easy_ones(every_s):
 @pytest.mark.parametrize(("power_w", "expected"), [(98, "kept"), (150, "unknown")])
 def test_a_window_too_short_for_a_whole_sample_is_still_weighed(hold_s, power_w, expected):
     assert judged(read(range(33), power_w), hold_s=hold_s)[0] == expected
+
+
+@pytest.mark.parametrize("inside_s", [[10.49, 11.51, 12.6], [10.3, 12.6]], ids=["drift", "gap"])
+@pytest.mark.parametrize(("power_w", "expected"), [(99, "kept"), (104, "unknown")])
+def test_a_short_window_with_no_whole_sample_goes_by_those_at_its_edges(
+    inside_s, power_w, expected
+):
+    points = [
+        replace(read([0], power_w)[0], offset_s=at_s) for at_s in (8.4, 9.4, *inside_s, 13.5, 14.5)
+    ]
+    assert judged(points, hold_s=2)[0] == expected

@@ -17,6 +17,8 @@ NEXT_S = 2 * SAMPLE_S
 """Samples that are closer than this leave no gap between them."""
 EDGE_S = SAMPLE_S + HALF_S
 """A part of a window always has a whole sample within this of each end, if there is no gap."""
+SHORT_S = NEXT_S + EDGE_S
+"""A shorter window may have no whole sample inside it, as samples drift or a failover skips one."""
 MOST_FINDINGS = 20
 """Each is logged again with every entry. Later ones are joined to the last of their kind."""
 MISSES: tuple[Reason, ...] = ("over_limit", "mean_over")
@@ -110,7 +112,7 @@ class Judge:
         sampled = len(parts) > 1 and all(x.until_s - x.since_s >= NEXT_S for x in parts)
         second = _Owed(since_s, until_s, _easiest_w(parts) if sampled else owed_w, window.slack_w)
         if not window.since_s + HALF_S <= at_s <= window.until_s - HALF_S:
-            if window.until_s - window.since_s < NEXT_S and high_w <= second.limit_w:
+            if window.until_s - window.since_s < SHORT_S and high_w <= second.limit_w:
                 self._find("under_limit", second, low_w, high_w)
             return
         # A sample holds readings from either side. Those from outside can only cast doubt.
