@@ -185,8 +185,9 @@ class Estimator:
         )
         changes.note_readings(standing, mean_w, self._server_table.readings["sequence"], draws)
         self._learn_errors(standing, models, metered & verified, mean_w, level_w)
-        quiet_since, graces = self._sightings.quiet_since, self._server_table.graces
-        leased_from = graces.put_off(quiet_since) if graces else quiet_since
+        leased_from, table = self._sightings.quiet_since, self._server_table
+        if table.graces:
+            leased_from = table.graces.put_off(leased_from, table.holds_ours)
         return self.envelope_type(
             self._inventory,
             self._server_table,
@@ -286,7 +287,8 @@ class Estimator:
             switchable=~((switches.unreachable & standing.responsive) | booting | lost)
             & self._inventory.may_sleep,
             ends_at=np.minimum(allocations.ends_s - offset_s, scheduler.ends_at),
-            scheduler_silent=scheduler.is_silent(now),
+            silent_schedulers=scheduler.silent(now),
+            scheduler_fault=scheduler.fault,
             gate_open=scheduler.gate_open,
             unlent_until=scheduler.unlent_until(now, allocations.has_external),
             overcount_j=self._changes.take_overcount_j(),
