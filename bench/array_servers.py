@@ -118,7 +118,19 @@ class ArrayServers:
             case tasks.Save():
                 shard = Shard(*SHARD, task.stores[:2])
                 return tasks.Saved(task.token, task.number, shard, (STORE_BOOT,) * 2, 1.0)
+            case tasks.Start():
+                load = self.site.workload_named[task.spec.workload]
+                self._occupy(server, task.token, load.busy_w)
+            case tasks.Stop():
+                self._occupy(server, 0, 0.0)
+                return tasks.Stopped(task.token, task.challenge)
         return None
+
+    def _occupy(self, server, token, busy_w):
+        row, self._jobs[:2, server] = self.rows[server], (busy_w, 0)
+        row["token"], row["phase"] = token, Phase.RUNNING if token else Phase.EMPTY
+        row["want_w"] = row["peak_w"] = busy_w
+        row["flags"], row["version"] = leases.LEASED | leases.RUN * bool(token), row["version"] + 1
 
 
 class _Relay:
