@@ -35,7 +35,7 @@ def wiring(site, rating=None, tight=0):
 
 def rounds_s(scenario, scopes, limited=()):
     """The mean round, with a limit of nine tenths of its load on each of these scopes."""
-    rig = Rig(scenario, scopes)
+    rig = Rig(scenario, scopes=scopes)
     rig.run("start", 25)
     while not rig.is_steady() and rig.now < LONGEST_START_S:
         rig.run("start", 1)

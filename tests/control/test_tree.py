@@ -130,7 +130,7 @@ def test_a_standing_limit_and_a_schedule_name_any_scope(scope):
 
 
 @pytest.mark.slow
-def test_relays_shed_a_feed_and_only_that_when_every_controller_is_lost():
+def test_servers_shed_a_feed_and_only_that_when_every_controller_is_lost():
     live = make()
     answer = live.event("e", 10, 20, notice_s=60, limit_mw=0.5 * 16 * SERVER_MW, scope="a")
     live.wait(5)

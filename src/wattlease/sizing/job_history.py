@@ -24,8 +24,8 @@ from wattlease.adapters.slurm.parts import NO_ACCOUNT
 from wattlease.adapters.slurm.ports import QueueEntry
 from wattlease.adapters.slurm.rules import JobRules, slurm_settings
 from wattlease.config.sitefile.document import SiteFileError
-from wattlease.config.sitefile.hosts import expand
 from wattlease.control.arrays import Floats, Ints
+from wattlease.model.hosts import expand
 from wattlease.model.jobs import MOST_WEIGHT
 from wattlease.model.names import check_label, composed
 from wattlease.model.site import Site
@@ -278,7 +278,9 @@ class _RowReader:
                 raise ValueError(f"the site file has a rule for {other!r}, but none for {name!r}")
         team = DEFAULT_TEAM if team in ("", NO_ACCOUNT) else composed(team)
         check_label("team", team)
-        queued = QueueEntry("", "", "RUNNING", partitions=(partition,), qos=qos, comment=comment)
+        queued = QueueEntry(
+            "", "", "RUNNING", partitions=(partition,), account=team, qos=qos, comment=comment
+        )
         given = {"workload": workload or None, "pause": pause.lower() or None}
         stated = msgspec.convert(given | {"weight": _number("weight", weight)}, Rule)
         size_gb = _number("checkpoint_gb", checkpoint_gb)

@@ -12,7 +12,6 @@ def require_supported(scenario: Scenario | FleetScenario) -> None:
             "batteries": each.batteries,
             "other_loads": each.other_loads,
             "physics.cooling_share": each.physics.cooling_share,
-            "site.ride_through_s": each.site.ride_through_s,
             "site.cell_size": (each.site.cell_size or each.servers) < each.servers,
         }
         if keys := [key for key, value in used.items() if value]:

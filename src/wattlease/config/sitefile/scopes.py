@@ -4,9 +4,9 @@ from collections import defaultdict
 
 from msgspec import Struct
 
-from wattlease.config.sitefile import hosts
 from wattlease.config.sitefile.document import Document
 from wattlease.config.sitefile.tables import read_tables
+from wattlease.model import hosts
 from wattlease.model.names import Spellings
 from wattlease.model.site import Site
 from wattlease.model.tree import Scope, ScopeKind

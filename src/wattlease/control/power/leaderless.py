@@ -1,6 +1,6 @@
 """How a site with `ramp_mw_per_min` would reach its booked targets if it lost its leader now.
 
-Two things lower it then: leases that end, and the stairs in which relays floor jobs. They share one
+Two things lower it then: leases that end, and the stairs in which paths floor jobs. They share one
 pace. Each target's stairs come as late as they can, and the leases end in the time that is left,
 those that a target needs first.
 """
@@ -31,7 +31,7 @@ class Flight(NamedTuple):
 
 
 def flights(limits: Iterable[Limit], view: SiteSnapshot) -> dict[LimitId, Flight]:
-    """For those that caps alone would not meet. Relays know of no rows or racks."""
+    """For those that caps alone would not meet, in the site, a feed or a hall."""
     site, found = view.inventory.site, dict[LimitId, Flight]()
     pace_w, pausing_w = ramp_limit.fall_pace_w_per_s(site), paused_w(view) * view.controlled
     capping_w = capped_w(view) * view.controlled

@@ -24,6 +24,7 @@ from wattlease.control.servers.turns import JobTurns
 from wattlease.control.units import Units
 from wattlease.model.jobs import JobSpec
 from wattlease.model.leases import NO_THROTTLE, RUN, Phase
+from wattlease.model.schedulers import SchedulerName
 from wattlease.model.timing import LeaseTime, Ratings
 
 
@@ -76,7 +77,8 @@ class SiteSnapshot:
     """It could be shut down, and turned on again."""
     ends_at: Floats
     """When a time limit ends what runs there."""
-    scheduler_silent: bool
+    silent_schedulers: list[SchedulerName]
+    scheduler_fault: str | None
     gate_open: bool
     """The other scheduler's adapter last said that its jobs start unasked."""
     unlent_until: LeaseTime
@@ -174,6 +176,10 @@ class SiteSnapshot:
         rise_w: Floats = np.minimum(self.inventory.checkpoint_w[servers], room_w)
         return rise_w
 
+    @property
+    def scheduler_silent(self) -> bool:
+        return bool(self.silent_schedulers)
+
     def unmetered(self, scope: int) -> str | None:
         """Why the scope's power is unknown."""
         return self.unsure_inventory or (self.meter_fault if scope == WHOLE_SITE else None)
@@ -185,13 +191,18 @@ class SiteSnapshot:
         return self.unmetered(scope)
 
     def boot_w(self, scope: int) -> float:
-        """What one server adds if it is turned on by hand, while the fault budget is not spent."""
+        """What one server adds if it is turned on by hand, while the fault budget is not spent.
+
+        A hall that may be lost can get its power back, and then all its servers may boot.
+        """
         inventory, off = self.inventory, self.envelope.standing.kept_off
         if not off.any():
             return 0.0
         faults = int((self.silent | (self.allocations.confirmed_off & ~off)).sum())
-        boots_w = (inventory.idle_w - inventory.off_w)[off & inventory.within(scope)]
-        return float(boots_w.max(initial=0)) * (faults < max(inventory.silent_budget, 1))
+        boots_w = (inventory.idle_w - inventory.off_w) * (off & inventory.within(scope))
+        if inventory.site.fault_budget_hall:
+            return float(np.bincount(inventory.hall, boots_w).max())
+        return float(boots_w.max()) * (faults < max(inventory.silent_budget, 1))
 
     def offset_w(self, scope: int) -> float:
         return self.envelope.offset_w(scope)

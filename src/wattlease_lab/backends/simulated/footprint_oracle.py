@@ -48,8 +48,8 @@ class FootprintOracle:
         if len(servers) == len(self._gated_at):
             self._gated_at[servers] = now
 
-    def lowered(self, server: int, cap_w: float, paused: bool, now: float) -> None:
-        """A lease has made an agent set this cap, or pause its job.
+    def lowered(self, server: int, cap_w: float, held_back: bool, now: float) -> None:
+        """A lease has made an agent set this cap, or throttle or pause its job.
 
         That lowers nothing if the job has ended, or has yet to come up to its draw.
         """
@@ -60,8 +60,8 @@ class FootprintOracle:
         if self._rated.any():  # A rating never ends, and slows a gang on all its servers.
             jobs = plant.load().jobs
             at_work = at_work and not self._rated[jobs == jobs[server]].any()
-        if at_work and (paused or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:
-            how = "paused" if paused else f"capped at {cap_w:.0f} W"
+        if at_work and (held_back or bites) and now > self._gated_at[server] + ON_ITS_WAY_S:
+            how = "throttled or paused" if held_back else f"capped at {cap_w:.0f} W"
             self._lowerings.append((now, f"{self._site.servers[server].name} was {how}"))
 
     def check(self, claims: list[AskedHold], zero: float) -> Iterator[Finding]:

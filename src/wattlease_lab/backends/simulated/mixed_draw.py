@@ -17,6 +17,7 @@ from wattlease_lab.backends.simulated import (
     standing_draw,
     tree_draw,
 )
+from wattlease_lab.backends.simulated.path_draw import with_paths
 from wattlease_lab.backends.simulated.plan import Order, OrderKind, SaleTerms, SimPlan
 from wattlease_lab.backends.simulated.reserve_draw import BOOKED_S
 from wattlease_lab.backends.simulated.sites import FIRST_FRESH_SEED
@@ -29,7 +30,7 @@ LEFT_OUT = "flood", "site_meter", "resubmission", "slow_swing"
 BACK_S = 75.0
 """After this long, a small site is back from a firing and has a whole baseline again."""
 MINUTE_RAMP_SHARE = TREE_SHARE = 0.3
-FIRST_TREE_SEED = 2 * FIRST_FRESH_SEED
+FIRST_TREE_SEED = 100_000
 """Lower seeds have no feeds or rows, so that each still gives the run that tests know it by."""
 
 
@@ -59,7 +60,7 @@ def draw_mixed(seed: int) -> SimPlan:
     tree_rng = Random(f"{seed} mixed tree")
     if seed >= FIRST_TREE_SEED and tree_rng.random() < TREE_SHARE:
         plan = tree_draw.with_tree(tree_rng, plan, busy_s, sells=not is_tight)
-    plan = _with_faults(rng, plan, busy_s)
+    plan = with_paths(seed, _with_faults(rng, plan, busy_s))
     if has_minute_ramp:
         least_mw = 0.0 if is_tight else 2 * busy_mw(plan.scenario)
         plan = minute_draw.with_minute_ramp(minute_rng, plan, least_mw)

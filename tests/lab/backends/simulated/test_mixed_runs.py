@@ -20,7 +20,7 @@ DROP = ScenarioEvent("e", 12, deadline_s=10, hold_s=30, drop_mw=0.015)
 BOOKED = ScenarioEvent("e", 12, deadline_s=10, hold_s=10, limit_mw=0.021, notice_s=150)
 RESTART = ScenarioFault("kill", "controller", at_s=54, share=1.0, for_s=1)
 FIRST_WITH_A_MINUTES_LIMIT = 10_005, 10_007, 10_009, 10_012
-FIRST_WITH_A_TREE = 20_007, 20_010, 20_011
+FIRST_WITH_A_TREE = 100_003, 100_004, 100_006
 
 CLASHES = {
     "a mandatory order and the time limits that a booking counts on": SimPlan(
