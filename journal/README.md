@@ -224,6 +224,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
 - [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI. That choice is **superseded** by [quick-checks](quick-checks.md).
+- [offer-limits](offer-limits.md): an offer's table of what limits it, the cause of an offer of 0, and a lane that one slow preview closed.
 - [quick-checks](quick-checks.md): a budget for `make test`, forks of warmed-up sites, where the simulator's time goes, and the benchmarks that were deleted.
 - [plant](plant.md): one simulated site for drills and the simulator.
 - [campus-plant](campus-plant.md): the throttle, and feeds and batteries whose halls are on several machines.

@@ -85,6 +85,37 @@ Seeds 4 and 13 took 17.9 and 18.2 s, and the others ran beside them.
 | tuning the garbage collector | It takes 0.4% in all. |
 | `pip install --no-compile` | 9 s less of 50, which collecting then pays back |
 
+## A second try at 20 minutes
+
+At `e0a859f2` CI took 26.8 minutes. An earlier whole run used 577 core-minutes of CPU in simulations, and about 150 in everything else. That is 22.7 minutes of 32 cores, and the first test starts after 1 to 1.4.
+So no packing can give 20. Simulations would have to take a fifth less.
+
+Twelve random runs were sampled again. The largest of our own functions has 1.6% to itself, and the largest file 5%. Plans, the ramp's book and the jobs take 18% of a run, but most of that is in events.
+In warm-ups, where nothing is limited, the plan and the book are 11%, and the book's part is mostly claims that move with each reading. So the guess that an idle round could save 19% was wrong, and no short cut was built for it.
+
+| change | its own gain |
+| --- | --- |
+| `Grants.chase` makes no arrays when nothing is owed | It had 1.0% to itself. |
+| `FreeSpans` sums in plain floats, and avoids `np.diff`, `np.split` and `np.average` | It had 2.7%. |
+| `freeze` passes its flag by position: 243 ns became 104 | It had 1.6%. |
+| Covers for failed caps avoid `np.broadcast_to`, and use arrays' methods | Those calls had 0.7%. |
+| `Groups.servers`, and two questions that are asked after every step | They had 1.0%. |
+| **All of those** | **3.9%**: 51.8 s became 49.8 for five seeds, run side by side. Nine others gave 4.7%. Each alone is within the noise, so the rows give only what it could gain at most. Orders and records have the same hashes. |
+| A batch in real time keeps 0.4 of a core free of simulations, where it kept 0.75 | Up to 2 minutes, as an estimate. Such batches use 0.6 on average, and fill the first half of a run. This starts five more simulations there. |
+| The first batches take 240 s, where they took 150 | 372 batches of simulations became 303. At 1.6 s each, that is 2 core-minutes. |
+
+Together they should give about 24 minutes. No whole run has been timed with them.
+
+| not taken, for seeds 13 and 30 | CPU time against a Python 3.11 built with no optimisations |
+| --- | --- |
+| Debian's 3.11 | 3.8% less |
+| conda-forge's 3.11 | 4.8 and 6.9% less. It would save a minute, and need another environment with its own native module. |
+| the same with mimalloc on huge pages | 1% more, and 1% less |
+
+What is left changes every seed's run, or plays fewer: slower heartbeats in simulated sites (messages and timers are a fifth of a run), fewer reads of status (5%), and the bounds' oracles at every other look (11% for every look).
+
+A fresh clone's `make test` took 4 min 56 s on two cores, with its install, while other work kept the machine's load near 35. Its 4,899 tests took 234 s.
+
 ## Draws
 
 Only 14% of the drawn sites had the default ratings. From seed 10,000 on, 59% have. The seeds under that give the same plans as before, by a hash of the first 320 of each of three draws, and CI also plays the first eight fresh ones.
