@@ -129,8 +129,8 @@ def test_days_and_hours_may_run_past_the_end_of_the_week():
 
 
 def test_a_figure_of_nothing_comes_with_its_cause(tmp_path):
-    def notes(jobs):
-        plan = planned(tmp_path, *NOON, jobs=jobs)
+    def notes(jobs, site=SITE):
+        plan = planned(tmp_path, *NOON, jobs=jobs, site=site)
         return [note for note in plan["notes"] if note.startswith("Nothing was firm within 30 s")]
 
     assert notes(office_hours()) == []
@@ -138,3 +138,5 @@ def test_a_figure_of_nothing_comes_with_its_cause(tmp_path):
     assert "at 2 of the 2 moments" in note and "jobs that allow only caps" in note
     [note] = notes("start,end,servers\n2026-10-01 00:00,2026-10-02 00:00,1\n")
     assert "no job is running" in note
+    [note] = notes(on_each_server("light", header="workload"), SITE.replace("3000", "1005"))
+    assert "hardly above idle power" in note

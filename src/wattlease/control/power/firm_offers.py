@@ -12,6 +12,8 @@ from wattlease.model.offer_limits import ENDED, SLACK, Hindered, Hindrance, clos
 
 LOW_BASELINE = 0.9
 """A floor under this share of its jobs' full draw would leave a drop, if they drew that."""
+LEAST_WORK = 0.01
+"""Of the load. Meters' errors alone take about so much, however well jobs can be slowed."""
 
 
 class FirmOffer(NamedTuple):
@@ -72,7 +74,9 @@ class FirmOffer(NamedTuple):
         parts_w = dict([*floor.parts, slack])
         if hindrances.NO_JOBS in parts_w:
             return hindrances.NO_JOBS
-        del parts_w[hindrances.IDLE], parts_w[hindrances.REST_OF_SITE]
+        work_w = self.load_w - parts_w.pop(hindrances.IDLE) - parts_w.pop(hindrances.REST_OF_SITE)
+        if work_w <= slack[1] + LEAST_WORK * self.load_w:
+            return hindrances.LIGHT_JOBS
         return max(parts_w, key=parts_w.__getitem__)
 
 

@@ -38,9 +38,12 @@ OWN_DIPS = Hindrance("dips", "kept for jobs' saves and for smoothing", Remedy.SH
 RETURNING = Hindrance("returning", "load that was held down or is moving", Remedy.AWAIT_LOAD)
 TO_COME = Hindrance("to_come", "load that is sure to be there by then", Remedy.AWAIT_LOAD)
 
+# These are no parts of a baseline, but can be why nothing is firm.
 LOW_BASELINE = Hindrance(
     "low_baseline",
     "a baseline that is far under what the jobs may draw",
     "wait until jobs that have just started are in the baseline, or correct the workloads' busy_w",
 )
-"""It is no part of the baseline, but it can be why nothing is firm."""
+LIGHT_JOBS = Hindrance(
+    "light_jobs", "a baseline that is hardly above idle power", "wait until jobs draw more"
+)
