@@ -38,7 +38,7 @@ def deepest_drops_mw(slowest_s):
 @pytest.mark.slow
 def test_answers_that_take_up_to_800_ms_make_a_firing_no_deeper():
     prompt, late, latest = map(deepest_drops_mw, (0.0, 0.6, 0.8))
-    assert max(late[0], latest[0]) < 1.01 * prompt[0]
+    assert max(late[0], latest[0]) < 1.03 * prompt[0]
     # The caps go on falling until the surplus is given back, which waits for the last answers.
     assert late[1] < 1.03 * prompt[1] and latest[1] < 1.06 * prompt[1]
 

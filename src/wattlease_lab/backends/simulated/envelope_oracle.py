@@ -15,6 +15,7 @@ from wattlease.control.bounds.failed_caps import CapRisk
 from wattlease.control.bounds.readings import ReadTerms, witnessed
 from wattlease.control.scopes import WHOLE_SITE, Scopes
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.model.leases import Phase
 from wattlease.model.site import Site
 from wattlease_lab.backends.simulated.shortfalls import Shortfalls
 from wattlease_lab.checks.findings import Finding
@@ -167,7 +168,9 @@ class EnvelopeOracle:
 
     def _just_ended_w(self, snapshot: SiteSnapshot) -> Floats:
         """A job may end at the top of a swing, which nothing covers once it is gone."""
-        there = ~snapshot.draws.still
+        # A frozen job that is at rest has not ended, and is excused nothing.
+        launched: Mask = snapshot.has_job & (snapshot.phase == Phase.RUNNING)
+        there = ~snapshot.draws.still | launched
         self._there_step[there] = self._steps
         return snapshot.inventory.peak_w * (~there & (self._there_step > self._steps - NEWS_STEPS))
 
