@@ -12,7 +12,14 @@ from wattlease_lab.checks.means import means_before
 from wattlease_lab.checks.misses import Owing, wait
 from wattlease_lab.checks.windows import exchanges
 from wattlease_lab.promised import ALLOWED_FACTOR
-from wattlease_lab.record import DrillRecord, Floats, LimitAnswer, LimitSent, MeterTrace
+from wattlease_lab.record import (
+    DrillRecord,
+    Floats,
+    LimitAnswer,
+    LimitSent,
+    MeterTrace,
+    RequestFailed,
+)
 
 MEAN_S = 30.0
 """In no span this long may the mean power be over the mean owed."""
@@ -90,7 +97,8 @@ def waits(record: DrillRecord, feed: LimitFeed) -> Iterator[tuple[LimitSent, flo
 
 def check(record: DrillRecord, terms: CheckTerms) -> Iterator[Finding]:
     found = {feed.sent.id: feed for feed in feeds(record)}
-    for expected in terms.standing_limits:
+    failed = {x.id for x in record.lines(RequestFailed)} - found.keys()  # `completeness` has these.
+    for expected in (x for x in terms.standing_limits if x.id not in failed):
         if (feed := found.get(expected.id)) is None:
             yield Finding("incomplete", f"{expected.id} was never sent, or never answered")
         elif RESULT_OF.get(expected.expect, result := feed.answer.result) != result:

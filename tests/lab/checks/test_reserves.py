@@ -16,6 +16,7 @@ from wattlease_lab.record import (
     ReserveAnswer,
     ReserveCalled,
     ReserveSent,
+    StandingLimitSent,
 )
 
 FALL = [(19, 50), (21, 49.4), (55, 49.4), (65, 50)]
@@ -166,6 +167,17 @@ def test_a_rehearsal_whose_reserve_is_refused_says_why():
 def test_a_second_fall_must_fire_it_again(again_mw, rules):
     falls = [(19, 50), (21, 49.4), (22, 50), (59, 50), (61, 49.4), (62, 50)]
     assert Reserved(falls).drop(2.04, 20, 43).drop(again_mw, 60, 83).rules() == rules
+
+
+@pytest.mark.parametrize(
+    ("code", "failed_s", "excusable"),
+    [("invalid", 70, True), ("invalid", 50, False), ("internal", 70, False)],
+)
+def test_a_fault_can_excuse_a_late_booking_only_for_finding_its_end_past(code, failed_s, excusable):
+    run = Reserved().drop(2.04, 20, 60)
+    run.lines += [StandingLimitSent(10, "s", 20, 60, 1, 10), RequestFailed(failed_s, "s", code, "")]
+    [failure] = [x for x in completeness.check(run.record(), run.terms) if "failed" in x.message]
+    assert (failure.miss is not None) is excusable
 
 
 @pytest.mark.parametrize(("code", "excusable"), [("conflict", True), ("internal", False)])
