@@ -6,7 +6,7 @@ its readings. They still count for bounds, verdicts and the ramp, which go by wh
 
 import numpy as np
 
-from wattlease.control.arrays import LONG_AGO
+from wattlease.control.arrays import LONG_AGO, Floats
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import DIPPING, Phase
 from wattlease.model.seconds import READING_AGE_S
@@ -16,21 +16,24 @@ SHOWN_S = 2.5
 RARE_S = 30.0
 """A fall that comes again sooner than this is how the jobs behave."""
 UNDER = 0.85
-"""Of a job's trough under its order. No meter's error takes a reading so low."""
+"""Of a job's trough under its order, and of its last reading. No meter errs by so much."""
 LEAST_SHARE, LEAST_SERVERS = 0.05, 3
 """So many of the running servers must read low, and not all in one job."""
 SAMPLED = 500
 
 
 class Sags:
-    def __init__(self) -> None:
+    def __init__(self, servers: int) -> None:
+        self._at = np.arange(0, servers, 1 + servers // SAMPLED)
+        self._usual_w: Floats = np.zeros(len(self._at))
+        """What each drew before it read low. One that has yet to follow a raise has not fallen."""
         self._began_at = self._low_at = LONG_AGO
         self.may_be_one = False
         """Readings have just fallen, and it is too soon to tell."""
 
     def watch(self, view: SiteSnapshot) -> float | None:
         """If readings have just shown a sag to be over: how long ago it may have begun."""
-        was, low = self.may_be_one, _many_read_low(view)
+        was, low = self.may_be_one, self._many_have_fallen(view)
         if low and view.now > self._low_at + RARE_S:
             self._began_at = view.now
         self._low_at = view.now if low else self._low_at
@@ -38,12 +41,13 @@ class Sags:
         self.may_be_one = low and shown_s < SHOWN_S
         return shown_s + READING_AGE_S if was and not low and shown_s < SHOWN_S else None
 
-
-def _many_read_low(view: SiteSnapshot) -> bool:
-    at = np.arange(0, view.inventory.count, 1 + view.inventory.count // SAMPLED)
-    steady = view.measured[at] & view.verified[at] & view.envelope.metered[at] & view.run[at]
-    at = at[steady & (view.phase[at] == Phase.RUNNING.value) & (view.flags[at] & DIPPING == 0)]
-    draws, cap_w = view.likely[at], np.minimum(view.cap_w[at], view.envelope.standing.cap_w[at])
-    low = at[view.estimate_w[at] < UNDER * (draws.running_w(cap_w) - draws.swing_w(cap_w))]
-    many = len(low) >= max(LEAST_SHARE * len(at), LEAST_SERVERS)
-    return many and bool(np.ptp(view.units.row[low]))
+    def _many_have_fallen(self, view: SiteSnapshot) -> bool:
+        at, draw_w = self._at, view.estimate_w[self._at]
+        steady = view.measured[at] & view.verified[at] & view.envelope.metered[at] & view.run[at]
+        steady &= (view.phase[at] == Phase.RUNNING.value) & (view.flags[at] & DIPPING == 0)
+        draws, cap_w = view.likely[at], np.minimum(view.cap_w[at], view.envelope.standing.cap_w[at])
+        trough_w = draws.running_w(cap_w) - draws.swing_w(cap_w)
+        low = steady & (draw_w < UNDER * np.minimum(trough_w, self._usual_w))
+        self._usual_w = np.where(low, self._usual_w, draw_w * steady)
+        many = low.sum() >= max(LEAST_SHARE * steady.sum(), LEAST_SERVERS)
+        return bool(many and np.ptp(view.units.row[at[low]]))
