@@ -200,7 +200,9 @@ class SaveClaims:
         # If no cap leaves room for a swing at the same moment, the return should still fit alone.
         room_w = largest_w - beside_w * (size * (least_w - idle_w) + beside_w <= largest_w)
         helps = size * (least_w - idle_w) <= room_w
-        helps &= room_w < size * (snapshot.draws.high_w[at] - idle_w)
+        # It may be back at its work while its files are still being sent.
+        top_w = np.minimum(snapshot.draws.high_w + inventory.checkpoint_w, inventory.peak_w)[at]
+        helps &= room_w < size * (top_w - idle_w)
         cap_w = idle_w + ramp_limit.USABLE * room_w / size
         return np.where(helps, np.maximum(cap_w, least_w), NEVER)
 
