@@ -133,8 +133,9 @@ class LoggedMemory(Struct):
         del self.vacated[: next(n for n, x in enumerate(self.vacated) if x.is_recent(at_s))]
 
     def grant(self, request: ReserveStart, at: datetime) -> None:
-        live = (each for each in self.starts if at < each.at + timedelta(seconds=GRANTED_S))
-        self.starts = [*live, GrantedStart(request, at)]
+        self.starts.append(GrantedStart(request, at))
+        lapsed = at - timedelta(seconds=GRANTED_S)
+        del self.starts[: next(n for n, x in enumerate(self.starts) if x.at > lapsed)]
 
     def note_offer(self, hall: str | None, ended_w: float, at: datetime) -> None:
         live = (each for each in self.offers if at < each.at + timedelta(seconds=OFFERS_KEPT_S))

@@ -31,7 +31,7 @@ class JobDesk:
         term: TermParts,
         agendas: AgendaSource,
         history: History,
-        seen: Callable[[], tuple[SiteSnapshot, Floats]],
+        seen: Callable[[JobRecord | None], tuple[SiteSnapshot, Floats]],
         probed: Callable[[], Mask],
     ) -> None:
         """`seen` gives the view and each job's speed, and `probed` what probes slow."""
@@ -127,3 +127,5 @@ class JobDesk:
             if isinstance(change, InstanceFound):
                 self.instances.failures.adopted(job, now)
         self.roll_call.applied(change, jobs, now)
+        if isinstance(change, GATED):
+            self.scheduler.allowance.forget()

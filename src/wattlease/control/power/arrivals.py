@@ -1,9 +1,10 @@
 """Jobs that the agenda must count though the ledger has them on no server."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, lru_cache
+from itertools import groupby, islice, takewhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from wattlease.control.power.load import Arrival
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.memory import GRANTED_S
-from wattlease.model.api import ReserveStart
+from wattlease.model.api import ExternalPause, ReserveStart
 from wattlease.model.jobs import JobSpec
 from wattlease.model.schedulers import SchedulerName
 from wattlease.model.shares import QUOTE_LIFE_S
@@ -55,8 +56,10 @@ class Arrivals:
         """Starts that wait only for earlier offers to be taken or left."""
         self._allocations = allocations
         self._placing: dict[int, Arrival] = {}
-        self._granted = list(inherited)
-        self.version = 0
+        self._granted = deque(inherited)
+        self._granted_in: tuple[SiteSnapshot, Ints] | None = None
+        """The view of the last grant, and its tenants."""
+        self.version = self.placements = 0
 
     @property
     def placing(self) -> bool:
@@ -92,16 +95,18 @@ class Arrivals:
     def appended(self, job: int, arrival: Arrival) -> None:
         """A placement counts from the moment that it is in the log, committed or not."""
         self._placing[job] = arrival
+        self.placements += 1
         self.version += 1
 
     def applied(self, job: int) -> None:
-        self._placing.pop(job, None)
-        self.version += 1
+        self.version += self._placing.pop(job, None) is not None
 
     def granted(self, request: ReserveStart, snapshot: SiteSnapshot) -> None:
-        now = snapshot.now
-        self._granted = [each for each in self._granted if now < each.at + GRANTED_S]
-        self._granted.append(Granted(request, now, _tenants(snapshot)))
+        while self._granted and self._granted[0].at + GRANTED_S <= snapshot.now:
+            self._granted.popleft()
+        if self._granted_in is None or self._granted_in[0] is not snapshot:
+            self._granted_in = snapshot, _tenants(snapshot)
+        self._granted.append(Granted(request, snapshot.now, self._granted_in[1]))
         self.version += 1
 
     def has_grants(self, now: LeaseTime) -> bool:
@@ -109,7 +114,8 @@ class Arrivals:
 
     def inherited(self, now: LeaseTime) -> list[Granted]:
         """The starts that an earlier leader granted, and that may be yet to show."""
-        return [x for x in self._granted if x.tenants is None and now < x.at + GRANTED_S]
+        earlier = takewhile(lambda x: x.tenants is None, self._granted)
+        return [x for x in earlier if now < x.at + GRANTED_S]
 
     def placing_in(self, snapshot: SiteSnapshot) -> list[Arrival]:
         """Our own placements that it does not yet show."""
@@ -131,16 +137,22 @@ class Arrivals:
         """
         tenants, requests = _tenants(snapshot), []
         unclaimed = tenants >= 0
-        for each in reversed([x for x in self._granted if snapshot.now < x.at + GRANTED_S]):
-            if each.request.starts_nothing:
-                requests.append(each.request)
-                continue
-            before = tenants if each.tenants is None else each.tenants
-            own = snapshot.inventory.scheduled_by(each.request.scheduler)
-            seen = np.flatnonzero(unclaimed & own & (tenants != before))[: each.request.servers]
-            unclaimed[seen] = False
-            if left := each.request.servers - len(seen):
-                requests.append(replace(each.request, servers=left, shares=False))
+        newest_first = [x for x in reversed(self._granted) if snapshot.now < x.at + GRANTED_S]
+        for (_, scheduler), group in groupby(
+            newest_first, lambda x: (id(x.tenants), x.request.scheduler)
+        ):
+            grants = list(group)
+            before = tenants if grants[0].tenants is None else grants[0].tenants
+            own = snapshot.inventory.scheduled_by(scheduler)
+            new, seen = np.flatnonzero(unclaimed & own & (tenants != before)), 0
+            for request in (each.request for each in grants):
+                if request.starts_nothing:
+                    requests.append(request)
+                    continue
+                if (left := min(seen + request.servers - len(new), request.servers)) > 0:
+                    requests.append(replace(request, servers=left, shares=False))
+                seen += request.servers
+            unclaimed[new[:seen]] = False
         placing = self.placing_in(snapshot)
         return cache(lambda scope: [*placing, *_at_worst(requests, snapshot, scope)])
 
@@ -157,53 +169,86 @@ class Arrivals:
         return arrivals
 
 
+class _Places:
+    """A scope's servers, in the orders in which starts would do most harm. Each is given once."""
+
+    def __init__(self, snapshot: SiteSnapshot, scope: int) -> None:
+        self._snapshot = snapshot
+        self.unused = snapshot.inventory.within(scope).copy()
+        self._joined = np.zeros(snapshot.units.count, bool)
+        self.free, self.hosts, self.busy = map(cache, (self._free, self._hosts, self._busy))
+
+    def _free(self, scheduler: SchedulerName | None, kind: int) -> Iterator[int]:
+        """A start names its hungriest type of server. Once those are full, it takes others."""
+        inventory = self._snapshot.inventory
+        at = np.flatnonzero(
+            self.unused & inventory.scheduled_by(scheduler) & ~self._snapshot.has_job
+        )
+        return self._in_turn(at[np.argsort(inventory.type[at] != kind, kind="stable")])
+
+    def _hosts(self, scheduler: SchedulerName | None, kind: int) -> Iterator[int]:
+        """The widest gangs first. One host is enough to spoil its whole unit."""
+        units, allocations = self._snapshot.units, self._snapshot.allocations
+        heads = units.parts.heads
+        heads = heads[(self._fits(scheduler, kind) & (allocations.least_share < 1))[heads]]
+        heads = heads[np.argsort(-units.size[units.row[heads]], kind="stable")]
+        for head, row in zip(heads.tolist(), units.row[heads].tolist(), strict=True):
+            if self.unused[head] and not self._joined[row]:
+                self.unused[head], self._joined[row] = False, True
+                yield head
+        yield from self._in_turn(heads)
+
+    def _busy(self, scheduler: SchedulerName | None, kind: int) -> Iterator[int]:
+        """Those whose jobs were to end first."""
+        at = np.flatnonzero(self._fits(scheduler, kind) & self._snapshot.has_job)
+        return self._in_turn(at[np.argsort(self._snapshot.ends_at[at], kind="stable")])
+
+    def _fits(self, scheduler: SchedulerName | None, kind: int) -> Mask:
+        inventory = self._snapshot.inventory
+        fits: Mask = self.unused & inventory.scheduled_by(scheduler) & (inventory.type == kind)
+        return fits
+
+    def _in_turn(self, servers: Ints) -> Iterator[int]:
+        unused = self.unused.data
+        for server in servers.tolist():
+            if unused[server]:
+                unused[server] = False
+                yield server
+
+
 def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) -> list[Arrival]:
     """They may land anywhere: inside the scope, and if they share, beside the largest gangs."""
-    inventory, units, allocations = snapshot.inventory, snapshot.units, snapshot.allocations
-    unused, arrivals = inventory.within(scope).copy(), []
+    inventory, places, arrivals = snapshot.inventory, _Places(snapshot, scope), []
+    index_of, since = inventory.site.index_of, snapshot.now + GRANTED_S
     tenants: dict[tuple[SchedulerName | None, str], float] = defaultdict(float)
-    joined = np.zeros(len(units.size), bool)
     for request in requests:
-        kind = inventory.site.workload_named[request.workload].server_type
-        own = unused & inventory.scheduled_by(request.scheduler)
-        fits = own & (inventory.type == inventory.type_index[kind])
-        speed = {"full_speed": request.full_speed, "least_speed": request.least_speed}
-        spec = replace(JobSpec(request.workload, pause=request.pause, external="granted"), **speed)
-        end = ends_at(request.time_limit_s, snapshot.now + GRANTED_S)
-        index_of = inventory.site.index_of
-        if named := sorted({index_of[name] for name in request.names if name in index_of}):
-            unused[named] &= request.running
-            arrivals.append(Arrival(spec, named, end, running=request.running))
+        spec = _spec(request.workload, request.pause, request.full_speed, request.least_speed)
+        end, count = ends_at(request.time_limit_s, since), request.servers
+        if request.names and (named := {index_of[x] for x in request.names if x in index_of}):
+            places.unused[list(named)] &= request.running
+            arrivals.append(Arrival(spec, sorted(named), end, running=request.running))
             continue
-        # It names the hungriest type that it may get. Once those are full, it takes others.
-        free = own & ~snapshot.has_job
-        free_ones = np.append(np.flatnonzero(free & fits), np.flatnonzero(free & ~fits))
-        places = [free_ones[: request.servers]]
+        kind = inventory.type_index[inventory.site.workload_named[request.workload].server_type]
+        if free := list(islice(places.free(request.scheduler, kind), count)):
+            arrivals.append(Arrival(spec, free, end))
         if request.shares and request.server_share and not request.least_speed:
-            tenants[request.scheduler, request.workload] += request.servers * request.server_share
+            tenants[request.scheduler, request.workload] += count * request.server_share
         elif request.shares:
-            hosts = np.flatnonzero((fits & (allocations.least_share < 1))[units.parts.heads])
-            hosts = hosts[_widest(units.of_part[hosts], units.size, joined)[: request.servers]]
-            joined[units.of_part[hosts]] = True
-            places.append(units.parts.heads[hosts])
+            hosts = list(islice(places.hosts(request.scheduler, kind), count))
             # On a full site it takes busy servers, and outlasts the jobs that were to end there.
-            fits[units.parts.heads[hosts]] = False
-            busy = np.flatnonzero(fits & snapshot.has_job)
-            soonest = busy[np.argsort(snapshot.ends_at[busy], kind="stable")]
-            places.append(soonest[: request.servers - int(fits[places[0]].sum())])
-        for servers in places:
-            if len(servers):
-                unused[servers] = False
-                arrivals.append(Arrival(spec, servers.tolist(), end))
+            lacking = count - sum(inventory.type[server] == kind for server in free)
+            busy = list(islice(places.busy(request.scheduler, kind), lacking))
+            arrivals += (Arrival(spec, servers, end) for servers in (hosts, busy) if servers)
     return [*arrivals, *_thinly_spread(tenants, snapshot, scope)]
 
 
-def _widest(unit_of: Ints, sizes: Floats, joined: Mask) -> Ints:
-    """Orders hosts by the harm of joining them. One host is enough to spoil its whole unit."""
-    fresh = np.zeros(len(unit_of), bool)
-    fresh[np.unique(unit_of, return_index=True)[1]] = True
-    order: Ints = np.lexsort((-sizes[unit_of], ~fresh | joined[unit_of]))
-    return order
+@lru_cache(maxsize=1024)
+def _spec(
+    workload: str, pause: ExternalPause, full_speed: bool, least_speed: float | None
+) -> JobSpec:
+    """Like starts share one, so that a load works out their traits once."""
+    spec = JobSpec(workload, pause=pause, external="granted")
+    return replace(spec, full_speed=full_speed, least_speed=least_speed)
 
 
 def _thinly_spread(

@@ -144,33 +144,30 @@ class Load:
     def _with_jobs(self, arrivals: list[Arrival], snapshot: SiteSnapshot) -> "Load":
         """With these jobs too. One that shares a server leaves only caps for both."""
         site, inventory = snapshot.inventory.site, snapshot.inventory
-        servers: list[int] = []
-        labels: list[int] = []
-        rows: list[tuple[float, ...]] = []
-        for spec, its_servers, ends_at, *_ in arrivals:
-            workload = inventory.workload_index[spec.workload]
-            span_w = snapshot.profiles.new_span_w(workload)
-            labels += [len(servers)] * len(its_servers)
-            servers += its_servers
-            rows += [
-                (
-                    its_servers[0],
-                    ends_at,
-                    not spec.external,
-                    speed_floor(spec, site).level_w,
-                    *span_w,
-                    *traits_of(spec, site),
-                )
-            ] * len(its_servers)
-        if not servers:
+        if not (arrivals := [each for each in arrivals if each.servers]):
             return self
-        at: Ints = np.array(servers)
-        heads, ends_at_s, native, least_w, low_w, high_w, *traits = np.array(rows).T
+        specs = {id(each.spec): each.spec for each in arrivals}
+        rows = [
+            (
+                not spec.external,
+                speed_floor(spec, site).level_w,
+                *snapshot.profiles.new_span_w(inventory.workload_index[spec.workload]),
+                *traits_of(spec, site),
+            )
+            for spec in specs.values()
+        ]
+        row_of = {key: row for row, key in enumerate(specs)}
+        sizes = np.array([len(each.servers) for each in arrivals])
+        at: Ints = np.array([server for each in arrivals for server in each.servers])
+        labels = (sizes.cumsum() - sizes).repeat(sizes)
+        heads, ends_at_s = at[labels], np.repeat([each.ends_at for each in arrivals], sizes)
+        its_row = np.repeat([row_of[id(each.spec)] for each in arrivals], sizes)
+        native, least_w, low_w, high_w, *traits = np.array(rows, float)[its_row].T
         new = {x.name: getattr(self, x.name).copy() for x in fields(self)[2:]}
         draws = replace(self.draws, low_w=self.draws.low_w.copy(), high_w=self.draws.high_w.copy())
         # Our own job takes its servers over, though one may still seem busy with the last.
         shared = self.busy[at] & (native == 0)
-        split = self.busy[heads.astype(int)] & (native == 0)
+        split = self.busy[heads] & (native == 0)
         for name, values in zip(Traits._fields, traits, strict=True):
             new[name][at] = values
         new["full_speed"][at] |= shared & self.full_speed[at]

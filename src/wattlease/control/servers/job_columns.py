@@ -94,7 +94,7 @@ class FrozenAllocations(JobColumns, TraitColumns):
         self.units = Units(
             live.inventory.scopes,
             self.head,
-            live._unit_head if any(len(parts) > 1 for parts in live._parts.values()) else None,
+            live._unit_head if max(map(len, live._parts.values()), default=0) > 1 else None,
             live._traits,
             None if live.inventory.site.control is None else live.left_alone,
         )

@@ -12,6 +12,7 @@ from wattlease.control.servers.occupancy import SchedulerReport
 from wattlease.control.servers.profiles import Profiles
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
+from wattlease.ledger.records import JobRecord
 from wattlease.model.api import ReportOccupancy
 from wattlease.model.leases import Phase
 from wattlease.model.timing import LeaseTime
@@ -61,10 +62,20 @@ class Observer:
         self._shown = self._allocations.stamp, self.latest
         return self.latest
 
-    def view(self) -> SiteSnapshot:
-        """The readings that were last observed, with every change that the ledger has had since."""
+    def view(self, of: JobRecord | None = None) -> SiteSnapshot:
+        """The readings that were last observed, with every change that the ledger has had since.
+
+        To bring it up to date takes half a round. So a view that is only `of` one placed job may
+        lack the changes since that instance was placed.
+        """
         if self._inputs is None or self._shown is None or self.latest is None:
             raise RuntimeError("the leader has not yet observed the site")
+        if (
+            of
+            and self._shown[1].allocations.token[self._allocations.servers_of[of.number][0]]
+            == of.token
+        ):
+            return self._shown[1]
         if (stamp := self._allocations.stamp) != self._shown[0]:
             known, sightings = self._inputs
             sightings = self._less_stopped_ranks(sightings, self.latest)
