@@ -132,7 +132,11 @@ def _surely_drawn_w(snapshot: SiteSnapshot, low_w: Floats, servers: Ints) -> Flo
 
 def _at_work(snapshot: SiteSnapshot) -> Mask:
     """The servers whose readings are of a running job, and hold no writing of a checkpoint."""
-    busy = (_running(snapshot) & snapshot.staying) | snapshot.allocations.unregistered
+    allocations, timing = snapshot.allocations, snapshot.inventory.site.timing
+    # A meter goes on showing a save, in which the job may have idled, after that has ended.
+    saved_ago_s = np.abs(snapshot.calendar_s - pick(allocations.saved_s, allocations.head))
+    busy = saved_ago_s > snapshot.ratings.meter_lag_s + timing.renew_s
+    busy = (busy & _running(snapshot) & snapshot.staying) | allocations.unregistered
     return busy & snapshot.controlled & snapshot.verified
 
 

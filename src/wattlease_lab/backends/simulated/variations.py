@@ -440,6 +440,30 @@ def larger_budget(rng: Random, plan: SimPlan) -> SimPlan:
     return replace(plan, scenario=replace(scenario, site=site))
 
 
+def frequent_saves(rng: Random, plan: SimPlan) -> SimPlan:
+    """Small checkpoints follow each other as fast as the ramp allows, and programs idle in them.
+
+    A gang that has to be capped for its saves does not idle, since a stuck cap would excuse it.
+    """
+    scenario, every_s, save_s = plan.scenario, rng.choice((5, 15)), rng.choice((0.0, 0.1, 0.3))
+    if scenario.seed < FIRST_FRESH_SEED:
+        return plan
+
+    def eager(job: JobGroup) -> JobGroup:
+        saves = job.registered and not job.spread and job.unsliced_share is None
+        return replace(job, checkpoint_every_s=every_s, checkpoint_gb=0.01) if saves else job
+
+    def idling(profile: JobProfile) -> JobProfile:
+        kind = next(each for each in scenario.server_types if each.name == profile.server_type)
+        nodes = max((x.nodes for x in scenario.jobs if x.workload == profile.name), default=0)
+        fits = nodes * (kind.peak_w - kind.idle_w) <= 0.7e6 * scenario.site.ramp_mw_per_s
+        return replace(profile, true_save_s=save_s * fits)
+
+    workloads = tuple(map(idling, scenario.workloads))
+    plan = replace(plan, scenario=replace(scenario, workloads=workloads))
+    return _with_jobs(plan, map(eager, scenario.jobs))
+
+
 VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     queues: 0.15,
     worse_hardware: 0.2,
@@ -468,5 +492,6 @@ VARIATIONS: dict[Callable[[Random, SimPlan], SimPlan], float] = {
     quick_meters: 0.06,
     least_speeds: 0.12,
     larger_budget: 0.1,
+    frequent_saves: 0.05,
 }
 """In the order in which they apply, each with the share of runs that has it."""
