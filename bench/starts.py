@@ -34,13 +34,14 @@ BOOKINGS = "none", "typical", "offer"
 
 
 class Scheduler:
-    def __init__(self, rig, seed):
+    def __init__(self, rig, seed, registers):
         self._rig, self._rng, self.asked, self.granted = rig, Random(seed), 0, 0
         site, self._free = rig.agents.site, {}
         for at in np.flatnonzero(rig.agents.rows["token"] == 0):
             self._free.setdefault(site.servers[at].type, deque()).append(site.servers[at].name)
         self._workloads = [x for x in site.workloads if x.server_type in self._free]
         self._waiting, self._running, self._registered = deque(), deque(), 0
+        self._registers = registers
 
     def ask(self):
         rng = self._rng
@@ -67,7 +68,7 @@ class Scheduler:
         self._rig.timed_ask(api.ReportOccupancy((api.Occupied(busy, 7200),)))
 
     def _start(self, request, free):
-        if len(free) >= request.servers:
+        if self._registers and len(free) >= request.servers:
             self._registered += 1
             name, count = f"theirs-{self._registered}", request.servers
             servers = tuple(free.popleft() for _ in range(count))
@@ -93,10 +94,10 @@ def book(rig, booking, notice_s):
     return ask("booked", drop_mw)["result"] == "accepted"
 
 
-def measure(scenario, rate, booking, notice_s=600, profile=None):
+def measure(scenario, rate, booking, notice_s=600, registers=True, profile=None):
     rig = Rig(scenario)
     rig.settle()
-    booked, scheduler = book(rig, booking, notice_s), Scheduler(rig, scenario.seed)
+    booked, scheduler = book(rig, booking, notice_s), Scheduler(rig, scenario.seed, registers)
     for phase, seconds in ("warm", WARM_S), ("timed", TIMED_S):
         rig.profile = phase == "timed" and profile and cProfile.Profile(time.thread_time)
         scheduler.asked = scheduler.granted = 0
@@ -127,6 +128,7 @@ def main():
     parser.add_argument("--rate", type=int, default=100, help="starts a second")
     parser.add_argument("--booking", choices=BOOKINGS, default="typical")
     parser.add_argument("--notice", type=float, default=600, help="seconds until the booking")
+    parser.add_argument("--only-grants", action="store_true", help="register and end no job")
     parser.add_argument("--profile", type=Path, help="write cProfile's figures")
     given = parser.parse_args()
     run = partial(
@@ -134,6 +136,7 @@ def main():
         rate=given.rate,
         booking=given.booking,
         notice_s=given.notice,
+        registers=not given.only_grants,
         profile=given.profile,
     )
     table, scenarios = shared.Table(given), []

@@ -55,6 +55,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the log allows
+  `StartAllowance`         permits that no start has used. Each grant is logged
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `Timelines`              events' times that are not yet logged, which then stay unknown
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged

@@ -1,9 +1,9 @@
 """The starts that every commitment is known to bear, so that few of many need the gate.
 
 A start that is put to the gate takes the last seconds' starts along, as a forecast of the next. If
-all of them pass together, each is a *permit*: until the site is next observed, a start of its kind
-that is no larger or longer may use it up. A start that has no permit is put to the gate, by itself
-if need be, so the allowance refuses nothing.
+all of them pass together, each is a *permit*, which a start of its kind that is no larger or longer
+may use up. A start that has no permit is put to the gate, by itself if need be, so the allowance
+refuses nothing. No other change counts the permits, so any that passes the gate voids them.
 """
 
 from bisect import bisect_left, insort
@@ -12,13 +12,15 @@ from collections.abc import Callable, Hashable, Sequence
 
 from msgspec.structs import replace
 
-from wattlease.control.arrays import NEVER
+from wattlease.control.arrays import LONG_AGO, NEVER
 from wattlease.control.limits import Limit
 from wattlease.model.api import ReserveStart
 from wattlease.model.timing import LeaseTime
 
+PERMIT_S = 1.0
+"""A permit takes no account of later readings. Nor does a grant, which lasts ten times as long."""
 FORECAST_S = 3.0
-"""That is fifteen rounds' starts, so that a rare kind too has its permit."""
+"""It is longer than a permit's life, so that a rare kind of start too finds one."""
 MOST_PERMITS = 400
 STEP = 4
 """The forecast shrinks by this when it is to blame for an objection. It doubles when it passes."""
@@ -30,6 +32,7 @@ Gate = Callable[[Sequence[ReserveStart]], Limit | None]
 class StartAllowance:
     def __init__(self) -> None:
         self._basis: Hashable = None
+        self._until = LONG_AGO
         self._permits: dict[ReserveStart, list[tuple[int, float]]] = {}
         """By kind of start: the sizes and time limits that are left, in order."""
         self._borne: deque[tuple[LeaseTime, ReserveStart]] = deque(maxlen=MOST_PERMITS)
@@ -37,11 +40,12 @@ class StartAllowance:
 
     def forget(self) -> None:
         """Something has changed that passed the gate with no thought of the permits."""
-        self._permits = {}
+        self._until = LONG_AGO
 
     def draw(self, request: ReserveStart, basis: Hashable, now: LeaseTime) -> bool:
         """Use up a permit for it, if there is one. `basis` differs if the permits are outdated."""
-        permits = self._permits.get(_kind(request), []) if basis == self._basis else []
+        stands = basis == self._basis and now < self._until
+        permits = self._permits.get(_kind(request), []) if stands else []
         for place in range(bisect_left(permits, (request.servers, 0)), len(permits)):
             if (request.time_limit_s or NEVER) <= permits[place][1]:
                 del permits[place]
@@ -63,7 +67,7 @@ class StartAllowance:
         """
         recent = [each for at, each in self._borne if now < at + FORECAST_S]
         forecast = [
-            replace(each, time_limit_s=longest_s(each.time_limit_s or NEVER))
+            replace(each, time_limit_s=longest_s(each.time_limit_s or NEVER) + PERMIT_S)
             for each in recent[max(len(recent) - self._wanted, 0) :]
         ]
         if forecast and not gate([request, *forecast]):
@@ -72,9 +76,9 @@ class StartAllowance:
             return objection
         else:
             self._wanted, forecast = len(forecast) // STEP if forecast else self._wanted + 1, []
-        self._basis, self._permits = basis, {}
+        self._basis, self._until, self._permits = basis, now + PERMIT_S, {}
         for each in forecast:
-            permit = each.servers, each.time_limit_s or NEVER
+            permit = each.servers, (each.time_limit_s or NEVER) - PERMIT_S
             insort(self._permits.setdefault(_kind(each), []), permit)
         if not request.names:
             self._borne.append((now, request))
