@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from wattlease_lab.checks.windows import Exchange, exchanges
+from wattlease_lab.checks.windows import BASELINE_S, Exchange, exchanges
 from wattlease_lab.record import (
     RECOVERED_SHARE,
     DrillRecord,
@@ -57,9 +57,27 @@ def held_by(record: DrillRecord, event: Exchange, boot_s: float = 0.0) -> Held:
     )
     earliest_s = min(power_back_s, work_back_s, last_s)
     back_s = max(power_back_s if power_back_s < inf else 0, work_back_s)
-    back_s = max(back_s, _all_up_s(record, event, boot_s))
+    back_s = max(_no_longer_short_s(record, event, back_s), _all_up_s(record, event, boot_s))
     latest_s = min(back_s + _SETTLE_S, last_s)
     return Held(_shedding_began_s(record, event, half_w, depth_w), (earliest_s, latest_s))
+
+
+def _no_longer_short_s(record: DrillRecord, event: Exchange, from_s: float) -> float:
+    """A return may stand still. It goes on while power and work are both short with no fault."""
+    meter, sent = record.meter, event.sent
+    if from_s == inf or not len(before := meter.between(sent.t_s - BASELINE_S, sent.t_s)):
+        return from_s
+    faults = [x for x in record.lines(FaultLine) if x.t_s <= from_s]
+    if sum(1 if x.phase == "begin" else -1 for x in faults) > 0:
+        return from_s
+    until_s = min((x.t_s for x in record.lines(FaultLine) if x.t_s > from_s), default=inf)
+    power_w, work = before.power_w(sent.part).mean(), before.work_share.mean() - _WORK_RISE
+    for at_s in np.arange(from_s, min(until_s, meter.t_s[-1]), 1.0).tolist():
+        second = meter.between(at_s - 1, at_s)
+        is_short = second.power_w(sent.part).max(initial=0.0) < power_w
+        if not (is_short and second.work_share.max(initial=0.0) < work):
+            return float(at_s)
+    return min(until_s, float(meter.t_s[-1]))
 
 
 def _all_up_s(record: DrillRecord, event: Exchange, boot_s: float) -> float:

@@ -51,6 +51,14 @@ def test_timed_caps_return_at_four_fifths_of_the_limit_whatever_speed_they_share
     assert recovery.power_w[-1] > 0.8 * 30e6
 
 
+def test_resumes_leave_room_for_untimed_caps_that_prove_a_quarter_slower_than_rated():
+    recovery = Recovery()
+    recovery.ask(4.0, 2000, Course.CAP, 0.005, 2.5)
+    for now in np.arange(6.0, 9.0, 0.05):
+        recovery.ask(now, 2000, Course.STEP, 0.005, STEP_S)
+    assert recovery.steepest_w <= 1e6 + 1
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_no_mix_of_acknowledged_rises_passes_the_limit(seed):
     rng, recovery, now = Random(seed), Recovery(), 0.0

@@ -25,10 +25,12 @@ SLOTS = 40
 """A window's span is cut into this many slots, and one window ends in each."""
 USUAL = 0
 """The row of the usual case."""
-TIMED_SPEEDS = 0.0, 0.25, 0.5, 0.75, 1.0, 1.25
+TIMED_SPEEDS = 0.0, 0.25, 0.5, 0.75, 1.0, 1.25, 1.25
 """For each other row: the time that timed caps take, as a share of their rating. It is their falls
 that were timed, so their rises may differ. A cap that is slower than all these is rated anew."""
 CASES = 1 + len(TIMED_SPEEDS)
+SLOW_CAPS = CASES - 1
+"""In this row the caps that have yet to be timed prove to be as slow as that too."""
 
 
 class Settling(NamedTuple):
@@ -122,6 +124,7 @@ def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     timed = {x: np.ceil(np.array((own, *TIMED_SPEEDS)) * cap) for x, own in TIMED_SHARES.items()}
     for course, by_case in timed.items():
         shares[course] = _even(ends, begun, by_case[:, None])
+    shares[Course.CAP, SLOW_CAPS] = shares[Course.TIMED_CAP, SLOW_CAPS]
     # A throttle that is quicker than a slope's steps runs ahead of it, and a slower one trails.
     behind = np.array((1, *TIMED_SPEEDS))[:, None].clip(max=1) * step - slope / SLOPE_STEPS
     early, trails = (-behind).clip(0), behind.clip(0)

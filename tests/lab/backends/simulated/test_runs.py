@@ -26,14 +26,11 @@ SMALL = Path(__file__).parents[4] / "scenarios" / "small.toml"
 QUICK_SEEDS = [pytest.param(1, marks=pytest.mark.main_job), 2, 3]
 FRESH_SEEDS = range(FIRST_FRESH_SEED, FIRST_FRESH_SEED + 8)
 MORE_SEEDS = [pytest.param(seed, marks=pytest.mark.full) for seed in (*range(4, 301), *FRESH_SEEDS)]
-UNCLAIMED_RISES = (228,)
-"""Its hardware is worse than rated. tests/known/test_unclaimed_rises.py has that one rule."""
 
 
 @pytest.mark.parametrize("seed", [*QUICK_SEEDS, *MORE_SEEDS])
 def test_a_random_run_breaks_nothing(seed):
-    known = {"ramp book"} if seed in UNCLAIMED_RISES else set()
-    assert [x for x in Run(draw_plan(seed)).play().violations if x.rule not in known] == []
+    assert Run(draw_plan(seed)).play().violations == []
 
 
 @pytest.mark.full
