@@ -22,8 +22,9 @@ NEEDLESS_AFTER = 12
 30 s by default, which is longer than a job's swing."""
 STEP_S = lever.SLOPE_S / lever.SLOPE_STEPS
 LATE_DIP_S = 3.0
-LATE_SLOPE_S = 0.3
-"""A slope ends this long after its time, wherever it has got to. The ramp has no room later."""
+LATE_SLOPE_S = 0.12
+"""A slope ends this long after its last step was due, wherever it has got to. Steps that came any
+later would land on top of the next servers' slopes."""
 DIP_STEP_S = 0.5
 """A dip returns in steps of this time, so that no second has more than its own share of them."""
 
@@ -161,7 +162,8 @@ class Throttler:
         self.level_w = level_w if level_w < self._kind.min_cap_w - 0.5 else 0.0
         self._goal = self._share_of(self.level_w) * (kept if self.level_w else 1.0)
         self._pace = (self._goal - self._asked) / lever.SLOPE_S
-        self._stepped_at, self._slope_ends_at = now - STEP_S, now + lever.SLOPE_S + LATE_SLOPE_S
+        self._stepped_at = now - STEP_S
+        self._slope_ends_at = self._stepped_at + lever.SLOPE_S + LATE_SLOPE_S
         self._check_at, self._repeat_at, self._failures, self._low_readings_w = inf, inf, 0, ()
         self.timer.give_up()
         self._step(now)

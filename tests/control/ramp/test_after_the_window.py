@@ -1,5 +1,7 @@
 """Once a window has ended, no rise passes the ramp limit though throttled servers are cut off."""
 
+from random import Random
+
 import pytest
 
 from tests.control.ramp.sites import (
@@ -58,3 +60,22 @@ def test_silent_servers_stay_throttled_and_keep_no_other_job_so():
     live.wait(20)
     assert (throttle == 1).all() and live.snapshot().run.all()
     assert steepest_after_w(live, end_s) <= RAMP_W
+
+
+@pytest.mark.parametrize(("seed", "share"), [(1, 1.0), (3, 0.5)])
+def test_agents_that_stall_part_way_along_their_slopes_keep_the_limit(seed, share):
+    live, rng = site_of_gangs(pairs=0, lone=200, ramp_w=30_000), Random(seed)
+    _, end_s = take_whole_offer(live)
+    wait_until(live, end_s + 1)
+    for _ in range(9):
+        stall_s = rng.uniform(0.15, 0.5)
+        stalled = [agent for agent in live.cluster.agents if rng.random() < share]
+        for agent in stalled:
+            agent.freeze()
+        live.wait(stall_s)
+        for agent in stalled:
+            agent.thaw()
+        live.wait(rng.uniform(1.3, 1.8))
+    assert steepest_after_w(live, end_s) <= 30_000
+    live.wait(10)
+    assert not live.snapshot().throttled.any()

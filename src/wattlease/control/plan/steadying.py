@@ -63,7 +63,9 @@ def steadied_servers(view: SiteSnapshot, goal: Plan, before: Mask, may_fall: Mas
 
 
 def steadied_caps_w(view: SiteSnapshot, cap_w: Floats, steadied: Mask) -> Floats:
-    return select(steadied, np.minimum(cap_w, np.floor(light_phase_w(view))), cap_w)
+    """A server may have been given another job since it was chosen, which allows no such cap."""
+    held_w = np.maximum(np.floor(light_phase_w(view)), view.least_cap_w)
+    return select(steadied, np.minimum(cap_w, held_w), cap_w)
 
 
 def _can_be_held(view: SiteSnapshot, light_w: Floats) -> Mask:
