@@ -5,9 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Ints, Mask
+from wattlease.control.budgets import binding
 from wattlease.control.events.answers import Events
 from wattlease.control.jobs.savings import foresee
-from wattlease.control.limits import Limit, binding
+from wattlease.control.limits import Limit
 from wattlease.control.metering.throughput import Throughput
 from wattlease.control.plan.levels import aims_w, levels
 from wattlease.control.plan.planner import Plan, Planner

@@ -12,8 +12,9 @@ import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swing_margin_w
+from wattlease.control.budgets import reread_s
 from wattlease.control.forecasts import foreseen_plan
-from wattlease.control.limits import BASELINE_S, Limit, lead_s, reread_s
+from wattlease.control.limits import BASELINE_S, Limit, lead_s
 from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
 from wattlease.control.power.agendas import sure_gb_per_s

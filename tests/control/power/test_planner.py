@@ -8,7 +8,8 @@ import pytest
 from tests.control.live import LiveSite
 from tests.control.power.test_floors import EXACT
 from tests.lab.backends.simulated.sites import GPU, WORK
-from wattlease.control.limits import Limit, binding
+from wattlease.control.budgets import binding
+from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner
 from wattlease.control.plan.shedding import Shed

@@ -1,6 +1,7 @@
 """The energy by which open windows were over their targets when this leader took over."""
 
-from wattlease.control.limits import Limit, LimitId
+from wattlease.control.budgets import LimitId
+from wattlease.control.limits import Limit
 from wattlease.control.metering.history import History
 from wattlease.control.power.commitments import Commitments
 from wattlease.model.timing import LeaseTime

@@ -83,7 +83,7 @@ class DrawTurns:
         target_w = min(limit.target_w for limit in limits)
         waiting = (units.tally(wanted) > 0) & (needs_w <= ALONE_SHARE * target_w)
         if waiting.any():
-            most_w = min(affordable_w(limit, snapshot) for limit in limits)
+            most_w = min(affordable_w(x.lowest_w, x.scope, snapshot) for x in limits)
             waiting &= units.sum(peak_w - snapshot.least_cap_w) <= most_w
 
         # New jobs go first, and the largest of those, since offers wait most for them.

@@ -69,7 +69,7 @@ class RunTurns:
 def _fitting_jobs(view: SiteSnapshot, order: Ints, limits: list[Limit]) -> Mask:
     """The first of these units. One for which the limits have no room keeps no other waiting."""
     each_w = view.units.sum(view.inventory.min_cap_w - view.inventory.idle_w)
-    most_w = min(affordable_w(limit, view) for limit in limits)
+    most_w = min(affordable_w(x.lowest_w, x.scope, view) for x in limits)
     room_w = min(most_w, *(SHARE * limit.target_w for limit in limits))
     order, chosen = order[each_w[order] <= most_w], np.zeros(view.units.count, bool)
     chosen[order[: max(fitting(each_w[order], room_w), 1)]] = True

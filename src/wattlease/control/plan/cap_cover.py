@@ -9,7 +9,7 @@ import numpy as np
 from wattlease.control.arrays import Floats, Ints, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.failed_caps import COMMON, RiskSums
-from wattlease.control.limits import Limit
+from wattlease.control.budgets import PlainLimit
 from wattlease.control.plan.launches import launch_room_w, unlaunched
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.draws import failed_cap_chance, lasting_failed_cap_chance
@@ -52,7 +52,7 @@ def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> flo
     return max(cover_w, risk.whole_failures_w + saving_w)
 
 
-def launch_cover_w(view: SiteSnapshot, limit: Limit, at: LeaseTime, alone: bool) -> float:
+def launch_cover_w(view: SiteSnapshot, limit: PlainLimit, at: LeaseTime, alone: bool) -> float:
     """That room for the largest launch that is waiting and could fit, or 0 if none is.
 
     Resumes can go a few at a time, as earlier caps are proved. A gang is launched all at once.

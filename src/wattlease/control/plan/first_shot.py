@@ -5,7 +5,7 @@ step, and the next round's plan moves on from them to the cheapest way of holdin
 """
 
 from wattlease.control.arrays import Mask
-from wattlease.control.limits import Limit, quick_s
+from wattlease.control.budgets import PlainLimit, quick_s
 from wattlease.control.plan.launches import half_launched
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.lowering import Falls, falls_of
@@ -13,7 +13,7 @@ from wattlease.control.plan.shedding import Shed
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 
-def first_shot(view: SiteSnapshot, limit: Limit, spared: Mask) -> Falls | None:
+def first_shot(view: SiteSnapshot, limit: PlainLimit, spared: Mask) -> Falls | None:
     """None if there is time for caps. The jobs on `spared` servers are the last to be floored."""
     if limit.due - view.now >= quick_s(view.inventory.site.timing, view.ratings):
         return None

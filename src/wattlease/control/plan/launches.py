@@ -3,7 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import Ints, Mask
-from wattlease.control.limits import Limit
+from wattlease.control.budgets import PlainLimit
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import Phase
 
@@ -12,7 +12,7 @@ def unlaunched(snapshot: SiteSnapshot) -> Mask:
     return (snapshot.phase == Phase.READY.value) & snapshot.current & ~snapshot.run
 
 
-def launch_room_w(snapshot: SiteSnapshot, limit: Limit) -> float:
+def launch_room_w(snapshot: SiteSnapshot, limit: PlainLimit) -> float:
     """No launch that adds more than this can fit, whatever is done to the other jobs."""
     return limit.target_w - snapshot.inventory.total(snapshot.draws.rest_w, limit.scope)
 

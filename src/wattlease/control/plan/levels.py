@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swings_within_w
-from wattlease.control.limits import Limit
+from wattlease.control.budgets import PlainLimit
 from wattlease.control.plan.cap_cover import launch_cover_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
@@ -22,7 +22,7 @@ REPAY_S = 3.0
 
 @dataclass
 class Levels:
-    limit: Limit
+    limit: PlainLimit
     at: LeaseTime
     """From when they apply."""
     aim_w: float
@@ -45,7 +45,7 @@ class Levels:
 
 
 def levels(
-    limit: Limit,
+    limit: PlainLimit,
     snapshot: SiteSnapshot,
     job_swing_w: Floats | None = None,
     credit_j: float = 0.0,

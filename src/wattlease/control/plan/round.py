@@ -12,7 +12,7 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, Mask, select
-from wattlease.control.limits import Limit, LimitId, binding
+from wattlease.control.budgets import LimitId, PlainLimit, binding
 from wattlease.control.plan.aiming import ChosenPlan, choose
 from wattlease.control.plan.launches import half_launched, in_one_go, unlaunched
 from wattlease.control.plan.levels import Levels, aims_w, levels
@@ -69,7 +69,7 @@ class Carried(NamedTuple):
 @dataclass(frozen=True)
 class PlanInput:
     view: SiteSnapshot
-    limits: list[Limit]
+    limits: list[PlainLimit]
     """Those for which shedding has begun, the first due first."""
     parking: ParkingNeeds
     measuring: Mask

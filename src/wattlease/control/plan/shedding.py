@@ -10,7 +10,7 @@ from wattlease.control.bounds.acknowledged import confirmed
 from wattlease.control.bounds.bound import FaultBudget, bound
 from wattlease.control.bounds.descent import UNTIMED_CAP_S, Descent, Outset
 from wattlease.control.bounds.proposed import Proposed
-from wattlease.control.limits import quick_s, reread_s
+from wattlease.control.budgets import quick_s, reread_s
 from wattlease.control.plan.levels import Levels
 from wattlease.control.plan.planner import WORTH_AN_ORDER, Plan
 from wattlease.control.plan.slow_caps import is_too_soon_for_slow_caps

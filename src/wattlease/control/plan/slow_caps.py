@@ -11,7 +11,7 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Mask, select
-from wattlease.control.limits import Limit, quick_s
+from wattlease.control.budgets import PlainLimit, quick_s
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.leases import BLIND, NO_THROTTLE, OVER_THROTTLE, STUCK
 
@@ -19,7 +19,7 @@ UNDER_WAY = 0.25
 """A cap is taken to work once its reading has come this share of the way down to it."""
 
 
-def with_slow_caps_working(view: SiteSnapshot, limits: list[Limit]) -> SiteSnapshot:
+def with_slow_caps_working(view: SiteSnapshot, limits: list[PlainLimit]) -> SiteSnapshot:
     """The view to plan from, while other orders could still land in time after a failover."""
     site = view.inventory.site
     if not (limits and ramp_limit.has_minute_limit(site)):
@@ -36,7 +36,7 @@ def with_slow_caps_working(view: SiteSnapshot, limits: list[Limit]) -> SiteSnaps
     return replace(view, draws=draws, envelope=replace(view.envelope, draws=draws))
 
 
-def is_too_soon_for_slow_caps(limit: Limit, view: SiteSnapshot) -> bool:
+def is_too_soon_for_slow_caps(limit: PlainLimit, view: SiteSnapshot) -> bool:
     """Whether it never had the time to wait for them, so that throttles should go first."""
     timing, ratings = view.inventory.site.timing, view.ratings
     wait_s = ratings.meter_lag_s + timing.failover_s + timing.reach_s + ratings.pause_settle_s

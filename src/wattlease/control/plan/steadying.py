@@ -9,7 +9,7 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask, excess, select
-from wattlease.control.limits import Limit
+from wattlease.control.budgets import PlainLimit
 from wattlease.control.plan.launches import unlaunched
 from wattlease.control.plan.planner import Plan
 from wattlease.control.plan.raises import light_phase_w, pioneers
@@ -29,7 +29,7 @@ LEAST_STEP = 0.001
 """Of the ramp limit. A job with a smaller swing is never held."""
 
 
-def is_ending(limits: list[Limit], view: SiteSnapshot) -> bool:
+def is_ending(limits: list[PlainLimit], view: SiteSnapshot) -> bool:
     """Whether these are all events whose windows are open, and about to end."""
     soon = view.now + view.ratings.cap_settle_s + LEAD_S
     timed = (not (x.moving or x.after_s) and x.slack_w is None for x in limits)

@@ -11,7 +11,8 @@ from functools import cached_property, partial
 from typing import NamedTuple
 
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.limits import Limit, lead_s, quick_s
+from wattlease.control.budgets import quick_s
+from wattlease.control.limits import Limit, lead_s
 from wattlease.control.power.bands import Band
 from wattlease.control.power.depths import Depths
 from wattlease.control.power.floor_cache import FloorCache, harmless_w

@@ -19,7 +19,8 @@ import numpy as np
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Mask, sum_by
 from wattlease.control.bounds.cover import cover_w, unspent
-from wattlease.control.limits import Limit, lead_s, quick_s
+from wattlease.control.budgets import quick_s
+from wattlease.control.limits import Limit, lead_s
 from wattlease.control.plan.levels import levels
 from wattlease.control.power import leaderless
 from wattlease.control.power.catch_ups import are_many

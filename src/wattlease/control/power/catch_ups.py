@@ -17,7 +17,8 @@ from typing import NamedTuple
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER, Mask
-from wattlease.control.limits import Limit, LimitId, lead_s
+from wattlease.control.budgets import LimitId
+from wattlease.control.limits import Limit, lead_s
 from wattlease.control.memory import Memory
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed

@@ -5,7 +5,8 @@ from functools import cached_property
 from wattlease.control.arrays import Mask, excess
 from wattlease.control.bounds import cover
 from wattlease.control.bounds.allowances import swings_within_w
-from wattlease.control.limits import Limit, quick_s
+from wattlease.control.budgets import quick_s
+from wattlease.control.limits import Limit
 from wattlease.control.power.floor_cache import FloorCache
 from wattlease.control.power.save_dips import SaveDips
 from wattlease.control.power.smoothable import smoothable_w

@@ -13,7 +13,8 @@ from typing import NamedTuple
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import LONG_AGO, NEVER
-from wattlease.control.limits import Limit, LimitId, with_pursuits
+from wattlease.control.budgets import LimitId
+from wattlease.control.limits import Limit, with_pursuits
 from wattlease.control.plan.aiming import choose
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.planner import Planner

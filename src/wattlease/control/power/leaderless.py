@@ -12,7 +12,8 @@ import numpy as np
 
 from wattlease.control import ramp_limit
 from wattlease.control.arrays import NEVER, Floats, excess
-from wattlease.control.limits import Limit, LimitId, quick_s
+from wattlease.control.budgets import LimitId, quick_s
+from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import levels
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.power.slots import merged

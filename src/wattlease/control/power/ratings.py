@@ -18,6 +18,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from wattlease.control.arrays import NEVER, Floats, Mask, select
+from wattlease.control.budgets import PlainLimit
 from wattlease.control.limits import REACHED, Limit, most_unrecorded
 from wattlease.control.plan.levels import FULL_SLACK_HOLD_S
 from wattlease.control.plan.lowering import LOOSE
@@ -103,7 +104,7 @@ class RatingKeeper:
         """The servers of the jobs that a rating may be holding back."""
         return view.units.servers(view.units.tally(self._rated.under(self._tight)) > 0)
 
-    def for_promises(self, holding: Mask, limits: list[Limit]) -> Mask:
+    def for_promises(self, holding: Mask, limits: list[PlainLimit]) -> Mask:
         """Those of these halls that a promise holds down. Under a rating, seconds are free."""
         if not (self.limits or self.most_cap_w is not None):
             return holding
