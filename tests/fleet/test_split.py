@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from wattlease.fleet.split import Bid, SiteMarket, least_w
+from wattlease.splitting.market import Bid, SiteMarket, least_w
 
 
 def bid(load_w, weight=1.0, firm=0.5, safe=0.0):

@@ -16,8 +16,7 @@ LimitId = tuple[str, int, int]
 
 
 def quick_s(timing: Timing, ratings: Ratings) -> float:
-    """How long caps take to be ordered and to settle."""
-    return timing.reach_s + ratings.cap_settle_s
+    return timing.quick_s(ratings)
 
 
 def reread_s(timing: Timing, ratings: Ratings) -> float:

@@ -16,8 +16,7 @@ REACHED = 0.95
 
 
 def lead_s(timing: Timing, ratings: Ratings) -> float:
-    """How early shedding begins: enough for failovers, and then for silent servers to cap."""
-    return 4 * timing.failover_s + timing.reach_s + timing.self_cap_s(ratings)
+    return timing.lead_s(ratings)
 
 
 def most_unrecorded(servers: int) -> int:

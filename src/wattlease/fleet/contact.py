@@ -4,7 +4,6 @@ from collections import deque
 from dataclasses import dataclass
 
 from wattlease.fleet.calendar_moves import CalendarMoves
-from wattlease.fleet.split import Bid
 from wattlease.fleet.state import ShareHold, SiteRecord
 from wattlease.ledger.figures import BASELINE_ERROR
 from wattlease.model.baselines import BaselineDoubt
@@ -19,6 +18,7 @@ from wattlease.model.shares import (
     SiteTerms,
 )
 from wattlease.model.timing import LONG_AGO, LeaseTime
+from wattlease.splitting.market import Bid
 
 REACH_S = 3.0
 """A site that is silent for longer is out of reach. That allows for a poll and a failover."""

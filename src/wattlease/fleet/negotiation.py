@@ -23,12 +23,12 @@ from wattlease.fleet.contact import ShareWindow, SiteContact
 from wattlease.fleet.quotes import FreshQuotes
 from wattlease.fleet.shares import ShareKeeper, as_sent
 from wattlease.fleet.sites import Sites
-from wattlease.fleet.split import Bid, SiteMarket, covered_w, least_w, worst_loss
 from wattlease.fleet.state import ShareHold, Split
 from wattlease.model import api
 from wattlease.model.shares import LIMIT_SUFFIX, ShareQuote
 from wattlease.model.spoken import watts
 from wattlease.model.timing import NEVER, LeaseTime
+from wattlease.splitting.market import Bid, SiteMarket, covered_w, least_w, worst_loss
 
 SILENT_S = 1.2
 """A site that says nothing for this long is left out. One that lives answers a poll sooner."""

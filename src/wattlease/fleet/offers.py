@@ -11,7 +11,6 @@ from wattlease.fleet.deals import Deals
 from wattlease.fleet.negotiation import SILENT_S, Impasse, ShareTalks
 from wattlease.fleet.shares import LONGEST_HOLD_S
 from wattlease.fleet.sites import ANSWER_S, Sites
-from wattlease.fleet.split import SiteMarket
 from wattlease.fleet.state import Split, Stake
 from wattlease.ledger.answering import check_baseline, check_times
 from wattlease.ledger.records import EventRecord
@@ -21,6 +20,7 @@ from wattlease.model.baselines import BaselineDoubt, together
 from wattlease.model.offer_limits import ENDED, SLACK, Hindered, Hindrance, closed, ranked
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import encode
+from wattlease.splitting.market import SiteMarket
 
 OFFER_SLACK = 0.003
 """Of the baseline, which moves a little between an offer and the request that takes it."""

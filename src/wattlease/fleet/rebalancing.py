@@ -9,11 +9,11 @@ from wattlease.fleet.negotiation import CLOSE_ENOUGH, Choice, Impasse, ShareTalk
 from wattlease.fleet.offers import window_of
 from wattlease.fleet.shortfalls import short_until_s
 from wattlease.fleet.sites import Sites
-from wattlease.fleet.split import SiteMarket, covered_w, least_w
 from wattlease.fleet.state import Stake
 from wattlease.ledger.records import EventRecord
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.host import LogHost
+from wattlease.splitting.market import SiteMarket, covered_w, least_w
 
 RELAX_S = 3.0
 """A split that only eases takes over this soon."""

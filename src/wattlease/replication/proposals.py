@@ -11,7 +11,7 @@ from wattlease.model.timing import LeaseTime
 from wattlease.replication.audit import THE_CLUSTER
 from wattlease.replication.clock import CalendarClock
 from wattlease.replication.entries import Change, CommonChange, EntryRules, Noted
-from wattlease.replication.host import LogHost
+from wattlease.replication.seat import LogSeat
 
 CLIENT_BYTES = 256 << 10
 """Clients' changes wait while this much of them is uncommitted."""
@@ -42,14 +42,14 @@ class _Barred(NamedTuple):
 class Proposals(Generic[Change]):
     def __init__(
         self,
-        node: raft.Node,
+        node: LogSeat,
         clock: CalendarClock,
-        host: LogHost,
+        log: Callable[..., None],
         rules: EntryRules[Change],
         release: ProductRelease,
         format_in_use: Callable[[], int],
     ) -> None:
-        self._node, self._clock, self._host, self._rules = node, clock, host, rules
+        self._node, self._clock, self._log, self._rules = node, clock, log, rules
         self._release, self._format_in_use = release, format_in_use
         self._raised_to = 0
         self._by_index: dict[int, _Proposal] = {}
@@ -121,7 +121,7 @@ class Proposals(Generic[Change]):
             if not proposal.client_bytes:
                 raise
             # The ledger is whole. Only a client's answer is lost, and it will ask again.
-            self._host.log(REQUEST_CRASHED, index=index, error=format_exc())
+            self._log(REQUEST_CRASHED, index=index, error=format_exc())
 
     def clear(self) -> None:
         self._by_index.clear()
@@ -132,7 +132,7 @@ class Proposals(Generic[Change]):
         self, change: Change | CommonChange, actor: str, applied: Callable[[], None], now: LeaseTime
     ) -> bool:
         if (halves := self._rules.halves(change)) is None:
-            self._host.log("entry too large to log", kind=type(change).__name__)
+            self._log("entry too large to log", kind=type(change).__name__)
             return False
         first, second = halves
         return self.append(first, actor, lambda: None, now) and self.append(

@@ -103,7 +103,7 @@ class LogReplica(ABC, Generic[Change, Lead, Message]):
         self._failures = LeaderFailures()
         self._remedy: Remedy | None = None
         self._proposals = Proposals(
-            self.node, self._clock, host, self.rules, self.release, lambda: self.state.format
+            self.node, self._clock, host.log, self.rules, self.release, lambda: self.state.format
         )
         boot = rng.getrandbits(62)
         self._requests = RequestRouter(

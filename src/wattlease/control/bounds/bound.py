@@ -171,8 +171,11 @@ class Bound:
         if self._scope != WHOLE_SITE:
             each_w = each_w * self._site.scopes.within(self._scope)
         if budget is FaultBudget.UNSPENT:
-            return cover_w(each_w, unspent(view), halls_at_risk(view))
+            return cover_w(each_w, unspent(view, self._scope), halls_at_risk(view))
         # However small the site, one server that is off may be turned on by hand.
         boot_w = 0.0 if losses.off is None else float(each_w[losses.off].max(initial=0))
-        worst_w = cover_w(each_w, view.inventory.few) if usual else whole_cover_w(each_w, view)
+        if usual:
+            worst_w = cover_w(each_w, view.inventory.few)
+        else:
+            worst_w = whole_cover_w(each_w, view, self._scope)
         return max(float(each_w[view.silent].sum()), worst_w, boot_w)

@@ -6,16 +6,30 @@ larger share, and that any one hall may be cut off as well.
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
-from wattlease.control.arrays import Floats, Ints, Mask, largest_sum
+from wattlease.control.arrays import Floats, Ints, Mask, excess, largest_sum
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.snapshot import SiteSnapshot
 
 
-def unspent(view: SiteSnapshot) -> int:
+class SharedCover(NamedTuple):
+    """One cell's term of the cover for the whole site, as `splitting.cover` adds it up."""
+
+    threshold_w: float
+    servers: float
+    """Its part of the fault budget."""
+
+    def of(self, losses_w: Floats) -> float:
+        over_w = float(excess(losses_w - self.threshold_w).sum(dtype=float))
+        return self.servers * self.threshold_w + over_w
+
+
+def unspent(view: SiteSnapshot, scope: int = WHOLE_SITE) -> int:
     """How many more servers may be cut off within the promise, besides any whole hall."""
-    return max(view.inventory.silent_budget - int(_silent_elsewhere(view).min()), 0)
+    return max(view.inventory.budget_in(scope) - int(_silent_elsewhere(view).min()), 0)
 
 
 def halls_at_risk(view: SiteSnapshot) -> Iterator[Mask]:
@@ -51,8 +65,8 @@ def cover_w(losses_w: Floats, count: int, halls: Iterable[Mask] = ()) -> float:
     return min(worst_w + in_a_hall_w, float(losses_w.sum())) if in_a_hall_w else worst_w
 
 
-def whole_cover_w(losses_w: Floats, view: SiteSnapshot) -> float:
-    return cover_w(losses_w, view.inventory.silent_budget, budgeted_halls(view))
+def whole_cover_w(losses_w: Floats, view: SiteSnapshot, scope: int = WHOLE_SITE) -> float:
+    return cover_w(losses_w, view.inventory.budget_in(scope), budgeted_halls(view))
 
 
 def stepwise_cover_w(

@@ -6,14 +6,14 @@ answers have paused close to the target, or just before the deadline.
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from wattlease.control.arrays import LONG_AGO
 from wattlease.control.bounds.running_sum import RunningSum
-from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
 from wattlease.control.plan.levels import Levels, levels
 from wattlease.control.servers.foresight import LastLook
+from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.observer import Observer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
@@ -28,6 +28,26 @@ LAST_LOOKS_S = 0.04
 """This close to a deadline, a look waits for nothing."""
 
 
+class Awaiting(Protocol):
+    """Whoever has limits that servers must confirm. `Events` explains each method."""
+
+    inventory: Inventory
+
+    @property
+    def awaiting_servers(self) -> bool: ...
+
+    @property
+    def accepting(self) -> set[str]: ...
+
+    def is_out_of_time(self, now: LeaseTime) -> bool: ...
+
+    def unconfirmed(self, snapshot: SiteSnapshot, now: LeaseTime) -> list[Limit]: ...
+
+    def summed(self, limit: Limit, over_w: float, now: LeaseTime) -> None: ...
+
+    def settle(self, snapshot: SiteSnapshot) -> None: ...
+
+
 class _Awaited(NamedTuple):
     limit: Limit
     total: RunningSum
@@ -39,7 +59,7 @@ class Confirmer:
 
     def __init__(
         self,
-        events: Events,
+        events: Awaiting,
         observer: Observer,
         observe: Callable[[LeaseTime], SiteSnapshot],
         round_s: float,
@@ -89,9 +109,9 @@ class Confirmer:
                 self._lowered_at = now
             if self._is_large and total.mean_w > most_w:
                 total.give_up_on_the_rest(now)
+            self._events.summed(limit, total.mean_w - most_w, now)
             if total.mean_w <= most_w:
                 self.confirmed_by[1].append(total)
-                self._events.confirm(limit, now)
             elif total.hoped_w <= most_w and self._lowered_at > self._looked_at:
                 rested_at = self._looked_at + REST_SHARE * self._round_s
                 look_at = max(self._lowered_at + LULL_S, rested_at)

@@ -82,7 +82,8 @@ class AgendaSource:
             kept_on = snapshot.allocations.drained.copy()
             kept_on[list(self.commitments.memory.failed_off)] = True
             let_in = arrivals.let_in(snapshot)
-            floors = FloorCache(snapshot, rates, let_in, arrivals.returning, kept_on=kept_on)
+            cover = self.commitments.cover
+            floors = FloorCache(snapshot, rates, let_in, arrivals.returning, None, kept_on, cover)
             self._floor_cache = arrivals.version, floors
         return floors
 

@@ -31,7 +31,6 @@ from wattlease.control.servers.graces import Graces
 from wattlease.control.servers.paths import FallTimes
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.state import ServerTable
-from wattlease.ledger.state import Ledger
 from wattlease.model.timing import LeaseTime
 from wattlease.model.triggers import SPARED
 
@@ -49,7 +48,6 @@ AFRESH_S = 60.0
 @dataclass(eq=False)
 class BookedFalls:
     server_table: ServerTable
-    ledger: Ledger
     commitments: Commitments
     is_catching_up: Callable[[Limit], bool]
 
@@ -70,17 +68,12 @@ class BookedFalls:
             self._send(falls_for(paced, view), view.now)
 
     def _to_come(self, view: SiteSnapshot) -> Iterator[Limit]:
-        """Those that are logged and still to come, and that servers have not already confirmed."""
-        now, site = view.now, view.inventory.site
+        now = view.now
         yield from (x for x in self.commitments.moving.booked(now) if x.due <= now + AHEAD_S)
         for limit in self.commitments.limits:
             if limit.due > now + AHEAD_S:
                 return
-            event = self.ledger.open_events.get(limit.id)
-            if not event or event.revision != limit.revision or limit.due <= now:
-                continue
-            fired = event.reserve and limit.due - now < site.timing.lease_s
-            if not fired and not (event.confirmed and not event.revision):
+            if now < limit.due and self.commitments.is_booked(limit, now):
                 yield limit
 
     def _is_stale(self, booked: list[Limit], view: SiteSnapshot) -> bool:

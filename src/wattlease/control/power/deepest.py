@@ -53,7 +53,8 @@ class DeepestTerms(ServerTerms):
         self.only_capped = load.busy & ~self._throttled & self._inside
         self.level_w, self.unheard_w = self._reached_w(), self._unheard_w()
         self.risks = self._risks()
-        self.losses = Losses(excess(self.unheard_w - self.level_w), self._off)
+        self.lost_w = excess(self.unheard_w - self.level_w)
+        self.losses = Losses(self.lost_w, self._off)
 
     @property
     def units(self) -> Groups:

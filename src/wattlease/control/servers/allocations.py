@@ -14,9 +14,10 @@ from wattlease.control.servers.traits import (
     may_stop,
     traits_of,
 )
+from wattlease.ledger.entries import Change, ServiceChanged, SleepChanged
 from wattlease.ledger.records import JobRecord
 from wattlease.ledger.state import Ledger
-from wattlease.ledger.teams import terms_of
+from wattlease.ledger.teams import TeamChange, terms_of
 from wattlease.model.jobs import REHEARSAL_S, JobSpec, Tenants
 from wattlease.model.lever import speed_floor
 
@@ -104,6 +105,17 @@ class Allocations(JobColumns):
             raise ValueError(
                 f"{misfits[0]}, which the site file no longer lists: put it back until that is over"
             )
+
+    def follow(self, change: Change, jobs: list[JobRecord]) -> None:
+        """Take in an entry that has been applied, and the jobs that it changed."""
+        for job in jobs:
+            self.job_changed(job)
+        if isinstance(change, SleepChanged):
+            self.servers_changed(change.servers)
+        elif isinstance(change, ServiceChanged):
+            self.servers_changed([change.server])
+        elif isinstance(change, TeamChange):
+            self.team_changed(change.name)
 
     def job_changed(self, job: JobRecord) -> None:
         if self.draft and job.number not in self.draft._unread:

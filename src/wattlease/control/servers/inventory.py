@@ -20,11 +20,13 @@ from wattlease.model.tree import Placed, Where
 
 
 class Inventory:
-    def __init__(self, site: Site, has_switches: bool) -> None:
+    def __init__(self, site: Site, has_switches: bool, whole_budget: int = 0) -> None:
+        """For a cell's part of a site, `whole_budget` is the `silent_budget` of all of that."""
         self.site = site
         self.count = len(site.servers)
         self.halls = len(site.halls)
         self.silent_budget = site.silent_budget
+        self._whole_budget = max(whole_budget, self.silent_budget)
         self.few = share_of(self.count, SILENT_SHARE)
         """The usual budget. So many silent servers move no baseline or ramp far."""
         self.names = site.column("name")
@@ -158,6 +160,10 @@ class Inventory:
     def _by_type(self, name: str) -> Floats:
         values = np.array([getattr(kind, name) for kind in self.site.server_types], np.float32)
         return values[self.type]
+
+    def budget_in(self, scope: int) -> int:
+        """How many of its servers may be cut off. Other cells help a whole cell, but no hall."""
+        return self.silent_budget if scope == WHOLE_SITE else self._whole_budget
 
     def scope_of(self, request: Placed) -> int:
         return self.scopes.named(*Where.of(request))

@@ -10,7 +10,7 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.model.formats import Build
 from wattlease.model.timing import LeaseTime
 from wattlease.model.views import DaemonGroup, DaemonRole, Versions
-from wattlease.raft import Node
+from wattlease.replication.seat import LogSeat
 
 NAMED = 10
 SILENT = 0
@@ -21,7 +21,7 @@ WITHDRAWN = -1
 class Upgrades:
     """Lives for one term, and counts only fresh word: a silent daemon may be being rolled back."""
 
-    def __init__(self, node: Node, allocations: Allocations, server_table: ServerTable) -> None:
+    def __init__(self, node: LogSeat, allocations: Allocations, server_table: ServerTable) -> None:
         self._node, self._allocations, self._server_table = node, allocations, server_table
         self._heard: dict[str, tuple[int, LeaseTime]] = {}
         self._all_new_at = NEVER

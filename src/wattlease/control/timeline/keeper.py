@@ -21,7 +21,7 @@ from wattlease.model.api import Caller
 from wattlease.model.calls import LONGEST_CALL_S, RequestArrival
 from wattlease.model.timeline import WATCH_S, Timeline
 from wattlease.model.timing import LeaseTime
-from wattlease.raft import Node
+from wattlease.replication.seat import LogSeat
 
 REST_S = 0.2
 """Nothing is read or logged this soon after an answer. A refused client may be taking the offer."""
@@ -43,7 +43,7 @@ class Timelines:
     def __init__(
         self,
         parts: TermParts,
-        node: Node,
+        node: LogSeat,
         commitments: Commitments,
         view: Callable[[], SiteSnapshot | None],
         stopwatch: Callable[[], Lap],
