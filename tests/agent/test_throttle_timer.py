@@ -57,6 +57,19 @@ def test_a_throttle_that_does_nothing_leaves_everything():
     assert timed(bench) == (LONGEST_S, 1.0)
 
 
+@pytest.mark.parametrize(("least_share", "timed"), [(0.7, True), (0.25, False)])
+def test_a_shallow_throttle_is_timed_with_a_margin_if_its_job_allows_no_more(least_share, timed):
+    bench = capped_first(least_share=least_share)
+    bench.order(310)
+    assert [0.05 < left < 0.15 for _, left in results(bench.hold(15))] == [True] * timed
+
+
+def test_a_shallow_throttle_is_not_timed_beside_the_fall_of_a_cap():
+    bench = LeverBench(0.7)
+    bench.order(310)
+    assert not results(bench.hold(15))
+
+
 def test_a_result_is_told_for_a_few_seconds_only():
     bench = LeverBench()
     bench.order(175)

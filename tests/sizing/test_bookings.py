@@ -85,8 +85,6 @@ def test_a_throttle_that_no_leader_would_try_keeps_no_booking(terms, sections, i
     live.take_floor("event", 10, notice_s=HOUR_S)
     state, site = decode(encode(live.leader.ledger.state)), live.cluster.site
     state.throttles.clear()
-    if "least_run" in terms:  # This leader did not try it either, and so booked only its caps.
-        state.events["event"].target_w *= 0.9
     found = review(state, live.world.calendar(0), replace(site, sections=sections), True)
     (event,) = found.bookings
     assert event.with_caps_alone and bool(event.with_throttles) != is_tried

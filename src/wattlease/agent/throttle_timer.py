@@ -1,8 +1,8 @@
-"""Timing a deep throttle by the server's own meter. The leader pools the results by server type."""
+"""Timing a throttle by the server's own meter. The leader pools the results by server type."""
 
 from math import inf
 
-from wattlease.model.lever import TIMED_SHARE, is_worth_timing
+from wattlease.model.lever import TIMED_SHARE, is_worth_timing, shallow_error
 from wattlease.model.site import ServerType
 from wattlease.model.timing import LeaseTime, Ratings
 
@@ -15,6 +15,8 @@ EARLY_POLL_S, POLL_S, STILL_S = 0.13, 0.05, 0.19
 LATE_S = 0.1
 """A first reading that comes later than this cannot tell a slow throttle from one as rated."""
 LONGEST_S = 3.0
+SHALLOW_MARGIN = 1.5
+"""A shallow throttle is said to leave this many deviations more, which is 3.7 of a mean of six."""
 TOLD_FOR_S = 5.0
 """A result is in the reports for this long."""
 
@@ -37,6 +39,7 @@ class ThrottleTimer:
         "_kind",
         "_lag_s",
         "_last",
+        "_margin",
         "_result",
         "_share",
         "_took_s",
@@ -64,8 +67,12 @@ class ThrottleTimer:
         now: LeaseTime,
     ) -> None:
         """The throttle has just been set to `share`, and will stay at `goal`."""
-        if goal > TIMED_SHARE + 0.01 or not is_worth_timing(from_w, kind.idle_w, ratings):
+        shallow = goal > TIMED_SHARE + 0.01
+        held = abs(from_w - kind.min_cap_w) < ratings.meter_tolerance * kind.min_cap_w
+        if (shallow and not held) or not is_worth_timing(from_w, kind.idle_w, ratings):
             return
+        error = shallow_error(goal, kind.min_cap_w, kind.idle_w, ratings)
+        self._margin = SHALLOW_MARGIN * error * shallow
         self._kind, self._from_w, self._share, self._goal = kind, from_w, share, goal
         self._began_at, self._lag_s, self._took_s = now, ratings.meter_lag_s, None
         self._last: tuple[float, float] | None = None
@@ -119,5 +126,5 @@ class ThrottleTimer:
         self.read_at = now + POLL_S if self._took_s is None else max(self._end_at, now + POLL_S)
 
     def _conclude(self, took_s: float, left: float, now: LeaseTime) -> None:
-        self._result = took_s, min(left, 1.0), now
+        self._result = took_s, min(left + self._margin, 1.0), now
         self.give_up()

@@ -148,7 +148,8 @@ class Throttler:
     def time_fall(self, from_w: float, now: LeaseTime) -> None:
         """It has just been lowered from this steady draw, with no throttle before."""
         if from_w:
-            self.timer.begin(self._kind, self._ratings, from_w, self._asked, self._goal, now)
+            if self._goal <= max(lever.TIMED_SHARE, self._least) + 0.01:
+                self.timer.begin(self._kind, self._ratings, from_w, self._asked, self._goal, now)
             self._before_w = min(self._before_w, max(from_w, self._kind.min_cap_w))
 
     def loosen(self, level_w: float, now: LeaseTime) -> None:

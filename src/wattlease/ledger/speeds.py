@@ -20,6 +20,7 @@ class ThrottleSpeed(Struct, frozen=True, array_like=True, gc=False):
     left: float
     """The share of a job's draw on which they had no effect; 1 if they are of no use."""
     samples: int
+    """Of deep throttles, so 0 if the finding rests on shallow ones."""
 
     @property
     def is_poor(self) -> bool:

@@ -8,7 +8,7 @@ whatever the job wants, and the leader and the agent agree on it with no further
 A throttle acts in about 0.2 s and a cap in about 2 s. journal/one-lever.md has the options.
 """
 
-from math import ceil
+from math import ceil, sqrt
 from typing import Any, NamedTuple
 
 from wattlease.model.jobs import JobSpec
@@ -40,14 +40,22 @@ DIPS_RAMP_SHARE = 0.5
 """Of the ramp limit: the most that all servers may rise by together, as they return from dips."""
 
 TIMED_SHARE = 0.6
-"""A shallower throttle is not timed: its job's own swings would hide what it gives."""
+"""A *shallow* throttle, which leaves more, is timed only on a job that the lowest cap already holds
+down. Its job's own swings, or the cap's fall, would otherwise hide what it gives."""
 TIMED_SPAN = 10
-"""Nor is one on a job that draws under this many of its meter's deviations above idle."""
+"""None is timed on a job that draws under this many of its meter's deviations above idle."""
+MOST_SHALLOW_ERROR = 0.13
+"""Nor is a shallow one with a larger `shallow_error`. On usual meters that is a share of 0.85."""
 
 
 def is_worth_timing(draw_w: Any, idle_w: Any, ratings: Ratings) -> Any:
     """For one server, or for arrays."""
     return draw_w - idle_w > TIMED_SPAN * ratings.meter_noise * draw_w + 1
+
+
+def shallow_error(share: Any, knee_w: Any, idle_w: Any, ratings: Ratings) -> Any:
+    """The deviation of two readings' difference, as a part of what a shallow throttle takes."""
+    return sqrt(2) * ratings.meter_noise * knee_w / ((1 - share) * (knee_w - idle_w) + 1e-6)
 
 
 def least_share(spec: JobSpec) -> float:

@@ -42,9 +42,9 @@ from wattlease.sizing.moment import NOW, DeclaredReports
 
 BookingKind = Literal["event", "schedule", "fleet share", "reserve", "standing limit"]
 NEVER_TRIED = (
-    "a booking needs the throttle of server type {}, which a leader would not try, and so would "
-    f"never count. A trial needs a job whose least share is {TIMED_SHARE} or less. If that is a "
-    "gang or has no CPU quota, it also needs `probe_by_slices = true` under [jobs]"
+    "a booking needs the throttle of server type {}, which a leader would not try in full, and so "
+    f"could not count on. A trial needs a job whose least share is {TIMED_SHARE} or less. If that "
+    "is a gang or has no CPU quota, it also needs `probe_by_slices = true` under [jobs]"
 )
 
 

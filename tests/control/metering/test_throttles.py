@@ -311,3 +311,35 @@ def test_every_server_of_a_probe_times_its_throttle(seed):
             readings = controller.core.leader.server_table.readings
             told |= set(np.flatnonzero((readings["throttle_s"] >= 0) & (readings["term"] > 0)))
     assert probed == told and len(told) >= LEAST_SAMPLES
+
+
+def site_of_shallow_jobs(least_run, left=0.0, seed=1):
+    live = LiveSite(SERVERS, seed=seed, layout=LAYOUT, jobs=())
+    spec = JobSpec("work", least_run=least_run)
+    live.ask_together([api.SubmitJob(f"job{n}", spec) for n in range(SERVERS - 4)])
+    for _ in range(60):  # A launch resets it.
+        live.cluster.plant.physics.unslowed[:] = left
+        assert live.cluster.plant.throttles().min() >= least_run
+        live.wait(0.5)
+    live.settle()
+    return live
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("left", [0.0, 0.1])
+@pytest.mark.parametrize("least_run", [0.65, 0.8])
+def test_a_type_whose_jobs_allow_only_shallow_throttles_is_timed_with_caution(
+    least_run, left, seed
+):
+    live = site_of_shallow_jobs(least_run, left, seed)
+    assert left < live.status().throttles[0].left < left + 0.3
+    live.assert_kept(live.take_offer("e", 10, hold_s=10))
+
+
+def test_a_shallow_finding_adds_to_the_offer_and_gives_way_to_a_deep_one():
+    live = site_of_shallow_jobs(0.7)
+    assert live.event("e?", 10, drop_mw=99).feasible_mw > CAPS_MW
+    assert not any(live.wait(0.5) or throttled(live.cluster).any() for _ in range(60))
+    live.submit("deep", servers=4, pause="slice")
+    live.wait(40)
+    assert live.status().throttles[0].left == 0

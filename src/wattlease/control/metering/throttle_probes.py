@@ -12,7 +12,8 @@ from wattlease.control.servers.state import ServerTable
 from wattlease.control.servers.traits import LARGE_UNIT
 from wattlease.model import leases
 from wattlease.model.leases import Phase
-from wattlease.model.lever import TIMED_SHARE, is_worth_timing
+from wattlease.model.lever import MOST_SHALLOW_ERROR, TIMED_SHARE, is_worth_timing, shallow_error
+from wattlease.model.timing import LeaseTime
 
 LONGEST_S = 9.0
 """An agent has a result by then, unless it has given up."""
@@ -27,8 +28,8 @@ class ThrottleProber:
         self._orders = orders
         self.speeds = ThrottleSpeeds(allocations, decisions)
         self.throttled: Mask = np.zeros(inventory.count, bool)
-        """The servers to hold at their floors now, whatever the plan says."""
-        self._until = LONG_AGO
+        """The servers of the probe, which have their lowest caps whatever the plan says."""
+        self._from = self._until = LONG_AGO
         self._tries = Tries(len(inventory.site.server_types))
         self._due = False
         self._cap_w, self._stirred_at = inventory.peak_w, np.full(inventory.count, LONG_AGO)
@@ -37,6 +38,10 @@ class ThrottleProber:
     @property
     def busy(self) -> bool:
         return self._due or bool(self.throttled.any()) or self.speeds.logging
+
+    def floored(self, now: LeaseTime) -> Mask:
+        """Those to hold at their floors too. Shallow throttles wait until the caps have settled."""
+        return self.throttled & (now >= self._from)
 
     def tick(
         self, view: SiteSnapshot, free: bool, waits: bool, starting: bool, spare_w: float
@@ -51,7 +56,9 @@ class ThrottleProber:
         self.speeds.conclude(over, view.now)
         if over.any():
             self.throttled = self.throttled & ~over[types]
-        if free and not self.throttled.any():
+        if self.throttled.any():
+            self._note_stirs(view)
+        elif free:
             self._choose(view, waits, starting, spare_w)
 
     def _choose(self, view: SiteSnapshot, waits: bool, starting: bool, spare_w: float) -> None:
@@ -68,15 +75,21 @@ class ThrottleProber:
         telling &= view.flags & leases.NO_THROTTLE == 0
         telling &= is_worth_timing(view.likely.low_w, view.inventory.idle_w, view.ratings)
         ready = (view.phase == Phase.RUNNING.value) & view.run & view.verified & ~view.throttled
-        ready &= self._rested(view)
+        self._note_stirs(view)
+        ready &= self._stirred_at < now - _rest_s(view)
         ready &= is_worth_timing(draw_w, view.inventory.idle_w, view.ratings)
         ready &= view.envelope.server_table.readings["throttle_s"] < 0
         # A gang runs at its slowest server's pace, so all of it may dip.
         falls_w = units.sum(np.maximum(draw_w - view.draws.floor_w, 0))
         soon = wanted[types] & (units.tally(~telling) == 0) & (falls_w <= spare_w)
-        soon &= (units.least_share <= TIMED_SHARE) & (doubted[types] | (units.size < LARGE_UNIT))
+        soon &= doubted[types] | (units.size < LARGE_UNIT)
         # With no event no job is ever stopped, unless the site allows that.
         soon &= units.tally(view.flags & leases.STOPS != 0) == 0
+        deep = units.least_share <= TIMED_SHARE + 0.01
+        # Shallow throttles are a last resort, and are not tried again to confirm a poor finding.
+        rough = self.speeds.wants_shallow(stale)
+        rough[types[soon & deep]] = False
+        soon &= deep | (rough[types] & (units.tally(~_shows_a_shallow_fall(view)) == 0))
         # Tenants that are left alone make a throttle look weak, so their servers are a last resort.
         unslowed = view.allocations.unsliced_share[units.heads]
         np.minimum.at(least := np.ones(len(wanted)), types[soon], unslowed[soon])
@@ -95,14 +108,26 @@ class ThrottleProber:
                 self.throttled[np.flatnonzero(its)[:MOST_SERVERS]] = True
                 taken_w += float(falls_w[rows].sum())
                 self._tries.note(kind, now)
-        self._until = now + LONGEST_S
+        shallow = (self.throttled & units.servers(~deep)).any()
+        self._from = now + _rest_s(view) * shallow
+        self._until = self._from + LONGEST_S
 
-    def _rested(self, view: SiteSnapshot) -> Mask:
+    def _note_stirs(self, view: SiteSnapshot) -> None:
         """An agent times nothing until its last cap has settled, and its job's last save."""
         stirred = (view.cap_w != self._cap_w) | (view.phase != Phase.RUNNING.value)
         # This round's own orders are not in its view.
         stirred |= self._orders.sequence != view.envelope.server_table.sequence
         stirred[view.envelope.copying] = True
         self._stirred_at[stirred], self._cap_w = view.now, view.cap_w
-        rested_s = view.ratings.cap_check_s + view.inventory.site.timing.raise_s
-        return self._stirred_at < view.now - rested_s
+
+
+def _rest_s(view: SiteSnapshot) -> float:
+    """From an order until its agent has seen it settle."""
+    return view.ratings.cap_check_s + view.inventory.site.timing.raise_s
+
+
+def _shows_a_shallow_fall(view: SiteSnapshot) -> Mask:
+    knee_w, idle_w = view.inventory.knee_w, view.inventory.idle_w
+    error = shallow_error(view.allocations.least_share, knee_w, idle_w, view.ratings)
+    shows: Mask = (error <= MOST_SHALLOW_ERROR) & (view.likely.low_w >= knee_w)
+    return shows & view.may_throttle

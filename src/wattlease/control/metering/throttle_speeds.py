@@ -14,6 +14,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.entries import ThrottlesTimed
 from wattlease.ledger.speeds import ThrottleSpeed
+from wattlease.model.lever import TIMED_SHARE
 from wattlease.model.timing import LeaseTime
 
 LEAST_SAMPLES = 6
@@ -34,7 +35,7 @@ class ThrottleSpeeds:
         self._found = dict(self._ledger.state.throttles)
         self.timed_at = np.full(len(self._names), LONG_AGO)
         """By type: when this leader last had enough samples."""
-        self._told: Mask = np.zeros(self._inventory.count, bool)
+        self._told, self._shallow = np.zeros((2, self._inventory.count), bool)
         self._settle_s, self._left = np.zeros((2, self._inventory.count), np.float32)
         """By server: whether it has a result that counts now, and that result."""
         self._rated = self._inventory
@@ -50,12 +51,19 @@ class ThrottleSpeeds:
         found = (self._found.get(name) for name in self._names)
         return np.array([x is None or (x.samples < LEAST_SAMPLES and x.is_poor) for x in found])
 
+    def wants_shallow(self, stale: Mask) -> Mask:
+        """By type: it has no finding, or a `stale` one from shallow throttles."""
+        found = zip(map(self._found.get, self._names), stale.tolist(), strict=True)
+        return np.array([x is None or (old and not x.samples) for x, old in found])
+
     def hear(self, view: SiteSnapshot, probed: Mask) -> Mask:
         """The servers that have a result. A probe keeps those that agents no longer tell."""
         readings = view.envelope.server_table.readings
         told = (readings["throttle_s"] >= 0) & view.responsive
-        told &= probed | (view.allocations.unsliced_share == 0)
+        shallow = view.allocations.least_share > TIMED_SHARE + 0.01
+        told &= probed | (~shallow & (view.allocations.unsliced_share == 0))
         at = np.flatnonzero(told)
+        self._shallow[at] = shallow[at]
         self._settle_s[at], self._left[at] = (
             readings["throttle_s"][at],
             readings["throttle_left"][at],
@@ -70,7 +78,7 @@ class ThrottleSpeeds:
             for kind in np.unique(kinds).tolist():
                 if len(its := at[kinds == kind]) >= LEAST_SAMPLES or over[kind]:
                     self.timed_at[kind] = now
-                    self._find(kind, self._settle_s[its], self._left[its])
+                    self._find(kind, self._settle_s[its], self._left[its], self._shallow[its].any())
         if self._found != self._ledger.state.throttles:
             self._decisions.decide(self, ThrottlesTimed(dict(self._found)))
 
@@ -82,13 +90,14 @@ class ThrottleSpeeds:
             self._rated_on = inventory, dict(logged)
         return self._rated
 
-    def _find(self, kind: int, settle_s: Floats, left: Floats) -> None:
+    def _find(self, kind: int, settle_s: Floats, left: Floats, shallow: np.bool_) -> None:
         count = len(left)
         kept = count - ceil(OUTLIERS * count) * (count >= 3)
         mean = float(np.sort(left)[:kept].mean())
         mean = 1.0 if mean > MOST_LEFT else round(mean, 3) if mean > NOISE else 0.0
         usual_s = round(float(np.sort(settle_s)[int(0.75 * (kept - 1))]), 2)
+        count *= not shallow
         was = self._found.get(self._names[kind])
         same = was and abs(mean - was.left) <= NOISE and abs(usual_s - was.settle_s) <= LAG_NOISE_S
-        if was is None or not same or was.samples < LEAST_SAMPLES <= count:
+        if was is None or not same or was.samples < LEAST_SAMPLES <= count or not was.samples:
             self._found[self._names[kind]] = ThrottleSpeed(usual_s, mean, min(count, LEAST_SAMPLES))
