@@ -118,6 +118,10 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
+- [low-end](low-end.md): a drop with a hall cut off, or just after a blip, counts from the low end of its baseline.
+- [stated-budget](stated-budget.md): a fault budget of any one hall, what it costs, and a hall that loses power.
+- [sags](sags.md): learning nothing from a fall of under a second.
+- [unknown-verdicts](unknown-verdicts.md): why kept windows still read `unknown`, and what was not done about it.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try. **Superseded** by [one-lever](one-lever.md).
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.

@@ -54,3 +54,13 @@ def test_jobs_are_parked_for_a_booking_with_cover_for_a_hall():
     events = (offer("e", 12, 120, 15),)
     figures = play(site(SERVERS, layout=ANY_HALL, jobs=JOBS, events=events, faults=faults))
     assert accepted(figures)["e-offer"] > 0.6 and figures.stops["parked"]
+
+
+def test_a_budget_is_not_raised_under_a_booking_that_it_would_break():
+    live = LiveSite(SERVERS, layout={"halls": 3}, jobs=JOBS, changeable=True)
+    live.take_offer("e", 10, notice_s=3600)
+    assert "would break event 'e'" in live.apply(fault_budget_hall=True).refusals[0]
+    live.ask(api.CancelEvent("e"))
+    assert live.apply(fault_budget_hall=True).applied
+    live.settle(at_least_s=15)
+    assert COST in live.ask(api.GetOffer()).firm[0].limited_by
