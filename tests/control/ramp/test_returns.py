@@ -75,6 +75,18 @@ def test_held_jobs_are_let_go_if_the_window_is_made_longer():
     assert live.snapshot().cap_w[gangs].max() < LIGHT_W
     live.ask(api.AmendEvent("e", 1, hold_s=60))
     live.wait(20)
+    assert np.mean(live.snapshot().cap_w[gangs] > 6700) > 0.9, "the target has room for nearly all"
+
+
+def test_held_jobs_are_let_go_if_the_rest_of_the_climb_waits_for_something_else():
+    live, gangs = swinging_site()
+    _, end_s = drop(live)
+    wait_until(live, end_s)
+    others = np.setdiff1d(np.arange(138), gangs)
+    # As before a save, these servers may not be raised.
+    live.leader.ramp._saves.ceiling_w[others] = live.snapshot().cap_w[others]
+    live.wait(12)
+    assert np.median(live.snapshot().cap_w[others]) < 6000
     assert live.snapshot().cap_w[gangs].min() > 6700
 
 

@@ -23,7 +23,12 @@ from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.plan.slow_caps import with_slow_caps_working
-from wattlease.control.plan.steadying import is_ending, steadied_caps_w, steadied_servers
+from wattlease.control.plan.steadying import (
+    IDLE_S,
+    is_ending,
+    steadied_caps_w,
+    steadied_servers,
+)
 from wattlease.control.plan.turn_room import (
     room_to_resume_w,
     with_room_to_resume,
@@ -59,6 +64,8 @@ class Carried(NamedTuple):
     chosen: ChosenPlan | None
     steadied: Mask
     """By server: its swing is held down, so that others come back sooner."""
+    steadied_until: LeaseTime = NEVER
+    """They are let go then, unless the ramp has been full again."""
 
     @classmethod
     def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
@@ -81,6 +88,8 @@ class PlanInput:
     carried: Carried
     load_is_sold: bool = False
     """A reserve may fire soon, and is short of whatever a limit takes beyond its need."""
+    ramp_is_full: bool = False
+    """A rise has lately been refused for want of room."""
 
 
 @dataclass(frozen=True)
@@ -167,7 +176,8 @@ def _ahead_of_the_return(given: PlanInput) -> Carried:
     if carried.steadied.any():
         return carried
     limited = np.any([view.inventory.within(limit.scope) for limit in given.limits], axis=0)
-    steadied = steadied_servers(view, Plan.unlimited(view), carried.steadied, limited)
+    free = Plan.unlimited(view)
+    steadied = steadied_servers(view, free, carried.steadied, limited)
     return carried._replace(steadied=steadied, chosen=None) if steadied.any() else carried
 
 
@@ -209,19 +219,24 @@ def _with_swings_held(given: PlanInput, course: _Course, shed: Shed, ending: boo
     """An event has no climb until it ends, and one that is too deep would first get deeper."""
     view, goal, before = given.view, course.plan, course.carried.steadied
     nowhere, moving = np.zeros_like(before), all(each.limit.moving for each in course.wanted)
+    until = course.carried.steadied_until
+    if ending or given.ramp_is_full or not before.any():
+        until = view.now + IDLE_S
     if ending:
         # Until then they fall only as fast as other jobs take up their watts.
         is_due = max(x.end for x in given.limits) < view.now + view.ratings.cap_check_s
         steadied, falls = before, before & is_due
-    elif moving:
-        steadied = steadied_servers(view, goal, before, nowhere | bool(course.wanted))
+    elif moving and view.now < until:
+        may_fall = nowhere | (bool(course.wanted) and given.ramp_is_full)
+        steadied = steadied_servers(view, goal, before, may_fall)
         falls = steadied & ~before
     else:
         steadied = falls = nowhere
     if steadied.any():
         goal = replace(goal, cap_w=steadied_caps_w(view, goal.cap_w, steadied))
         shed.take(goal, view.units.tally(falls & (view.cap_w > goal.cap_w * SLIGHTLY_OVER)) > 0)
-    return course._replace(plan=goal, carried=course.carried._replace(steadied=steadied))
+    carried = course.carried._replace(steadied=steadied, steadied_until=until)
+    return course._replace(plan=goal, carried=carried)
 
 
 def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:

@@ -21,7 +21,9 @@ LEAD_S = 2.0
 BEGIN_S, END_S = 4.0, 0.2
 """Jobs are held once the climb would take the whole ramp for the first of these, and until the
 other jobs' part of it would take the second."""
-LEAST_WAITING = 100
+IDLE_S = 3.0
+"""If the ramp has refused nothing for this long, the rest of the climb waits for other things."""
+LEAST_WAITING = 8
 """Of servers. Fewer come back in lumps, and more room would hardly change their pace."""
 LEAST_GAIN_S = 0.3
 """Each further job that is held gains less than the last, and this much is not worth holding."""
