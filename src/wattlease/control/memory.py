@@ -53,6 +53,7 @@ At its worst:
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
   `RatingKeeper`           which ratings could bind. The first plan of a term has them
+  `BookedFalls`            servers keep the last leader's, until this one has made its own
   `Governor`               prices, and the credit of a window's mean. A debt is rebuilt
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.

@@ -23,9 +23,12 @@ def with_paths(seed: int, plan: SimPlan) -> SimPlan:
         site = replace(scenario.site, ride_through_s=rng.choice((3, 20, 90, 600)))
         scenario, kinds = replace(scenario, site=site), (*kinds, "ride_through")
     booked = [x for x in scenario.events if LEAST_NOTICE_S <= x.notice_s < DAY_S]
+    # A drill's client gives up on a reserve or a standing limit that it cannot book in time.
+    asked_s = max((x.at_s for x in (*scenario.reserves, *scenario.standing_limits)), default=0.0)
+    booked = [x for x in booked if asked_s + LEAST_NOTICE_S <= x.at_s + x.notice_s]
     if booked and plan.standard == "wild" and rng.random() < DARK_SHARE:
         event = rng.choice(booked)
-        at_s = event.at_s + rng.uniform(2, event.notice_s)
+        at_s = rng.uniform(max(event.at_s, asked_s) + 2, event.at_s + event.notice_s)
         for_s = event.at_s + event.notice_s + event.deadline_s + rng.uniform(0, 15) - at_s
         dark = (ScenarioFault("kill", each, at_s, share=1.0, for_s=for_s) for each in ALL)
         scenario, kinds = replace(scenario, faults=(*scenario.faults, *dark)), (*kinds, "dark")
