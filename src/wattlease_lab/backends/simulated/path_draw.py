@@ -24,7 +24,9 @@ def with_paths(seed: int, plan: SimPlan) -> SimPlan:
         scenario, kinds = replace(scenario, site=site), (*kinds, "ride_through")
     booked = [x for x in scenario.events if LEAST_NOTICE_S <= x.notice_s < DAY_S]
     # A drill's client gives up on a reserve or a standing limit that it cannot book in time.
-    asked_s = max((x.at_s for x in (*scenario.reserves, *scenario.standing_limits)), default=0.0)
+    asked_s = max(
+        [0.0, *(x.at_s for x in scenario.reserves), *(x.at_s for x in scenario.standing_limits)]
+    )
     booked = [x for x in booked if asked_s + LEAST_NOTICE_S <= x.at_s + x.notice_s]
     if booked and plan.standard == "wild" and rng.random() < DARK_SHARE:
         event = rng.choice(booked)
