@@ -53,9 +53,9 @@ class Restorer:
         self._faults.strike("kill", "controller", names, OUTAGE_S)
 
     def _found(self, backup: backups.Backup, listed: Collection[str] = ()) -> None:
-        founder, *others = self._rng.sample(
-            self._cluster.controllers, len(self._cluster.controllers)
-        )
+        drawn = self._rng.sample(self._cluster.controllers, len(self._cluster.controllers))
+        # Nobody restores onto a disk that is about to be replaced.
+        founder, *others = sorted(drawn, key=lambda x: self._faults.losing_disks[x.name])
         founder.disk = backups.refound(
             backup,
             _member(founder),
