@@ -123,7 +123,7 @@ class RunningSum:
         return np.array([change_w, risk.beyond_w.values, risk.variance.values, 0 * change_w])
 
     def _allow_for_early_answers(self) -> None:
-        """A server whose last cap is still falling starts from higher up the sooner it obeys.
+        """A server whose last order is still biting starts from higher up the sooner it obeys.
 
         A look keeps as much of that difference as is left of the new order's fall.
         """
@@ -131,10 +131,12 @@ class RunningSum:
         at = np.flatnonzero(self._owing)
         if not len(at := at[changes.steady_at(changes.at, view.draws, at) > view.now]):
             return
-        cap_w = changes.falling_cap_w(at, view.envelope.standing.heard[at]).astype(np.float32)
+        heard, draws = view.envelope.standing.heard[at], view.draws[at]
+        cap_w = changes.falling_cap_w(at, heard).astype(np.float32)
         was_w, top_w = obeyed.envelope.changes.was_w[at], obeyed.top_w[at]
         order_w = view.envelope.standing.cap_w[at]
-        higher_w = excess(view.draws[at].under_w(order_w, cap_w, view.running[at]) - was_w)
+        from_w = draws.under_w(order_w, cap_w, view.running[at])
+        higher_w = excess(from_w + changes.unbitten_w(at, from_w, heard, draws.lag_s) - was_w)
         left = (self._after[_LEVEL, at] - top_w) / np.maximum(was_w - top_w, 1)
         self._after[_LEVEL, at] += higher_w * left.clip(0, 1)
         # An order that is ignored leaves all of it.

@@ -108,6 +108,11 @@ class Changes:
         moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
         at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
+            # A stop that follows its throttle closely does not show that the throttle took.
+            retried_at = self.at[at] + self._ratings.throttle_check_s + self._ratings.pause_settle_s
+            follows = ~(moved | running | draws.still)[at] & self._running[at]
+            follows &= (heard[at] < retried_at) & (self.bitten_w[at] < self.was_w[at] - 1)
+            self._running[at[follows]], at = False, at[~follows]
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
             # What a cap did before a stop says nothing of it now: the server may have booted.
             self.proved_cap_w[at] = np.where(
@@ -442,14 +447,18 @@ class Changes:
         was_w = was_w + ahead_w
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.still[at], self._last_w[at], was_w)
-        left = throttle_left(self._ratings, heard - self.at[at] - its.lag_s)
-        unbitten_w = excess(self.was_w[at] - np.maximum(was_w, self.bitten_w[at])) * left
+        unbitten_w = self.unbitten_w(at, was_w, heard, its.lag_s)
         # Only an order that takes it to its floor begins with a dip.
         running, deeper = standing.running[at], order_w < self._cap_w[at]
         bitten_w = np.where(
             deeper, its.bitten_w(order_w, top_w, running), its.under_w(order_w, top_w, running)
         )
         return was_w + unbitten_w, bitten_w + ahead_w * its.share(order_w) * running
+
+    def unbitten_w(self, servers: Ints, level_w: Floats, at: Floats, lag_s: Floats) -> Floats:
+        """How far above this level each one's last throttle still leaves it by then."""
+        left = throttle_left(self._ratings, at - self.at[servers] - lag_s)
+        return excess(self.was_w[servers] - np.maximum(level_w, self.bitten_w[servers])) * left
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
