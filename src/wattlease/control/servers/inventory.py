@@ -9,12 +9,14 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats, Ints, Mask
 from wattlease.control.frozen import alias
 from wattlease.control.scopes import WHOLE_SITE, Scopes, numbered
+from wattlease.control.servers.rated import RatedScopes
 from wattlease.ledger.speeds import ThrottleSpeed
-from wattlease.model.api import EventRequest, GetOffer, ProblemError
+from wattlease.model.api import ProblemError
 from wattlease.model.lever import dip_factors
 from wattlease.model.rollout import ControlZone
 from wattlease.model.schedulers import POLL_S, SchedulerName, schedulers_of, servers_of
 from wattlease.model.site import SILENT_SHARE, Site, share_of
+from wattlease.model.tree import Placed, Where
 
 
 class Inventory:
@@ -33,6 +35,7 @@ class Inventory:
         self.timed_share = np.full(len(site.server_types), np.nan)
         """By type: the share of `ratings`' time that its caps take, if they were timed alike."""
         self.scopes = Scopes(site)
+        self.rated = RatedScopes(site, self.scopes)
         self.hall_index, self.hall = self.scopes.hall_index, self.scopes.hall
         self.type_index = {kind.name: index for index, kind in enumerate(site.server_types)}
         self.workload_index = {each.name: index for index, each in enumerate(site.workloads)}
@@ -156,11 +159,8 @@ class Inventory:
         values = np.array([getattr(kind, name) for kind in self.site.server_types], np.float32)
         return values[self.type]
 
-    def scope(self, hall: str | None) -> int:
-        return self.scopes.named(hall)
-
-    def scope_of(self, request: EventRequest | GetOffer) -> int:
-        return self.scopes.named(request.hall, request.rack or None)
+    def scope_of(self, request: Placed) -> int:
+        return self.scopes.named(*Where.of(request))
 
     def within(self, scope: int) -> Mask:
         return self.scopes.within(scope)
@@ -168,10 +168,6 @@ class Inventory:
     def total(self, values: Floats | Mask, scope: int) -> float:
         return self.scopes.total(values, scope)
 
-    def by_hall(self, values: Floats | Mask) -> Floats:
-        return self.scopes.by_hall(values)
-
     def by_scope(self, values: Floats | Mask) -> Floats:
-        """By hall, and then for the site."""
-        by_hall = self.by_hall(values)
-        return np.append(by_hall, by_hall.sum())
+        """For each hall, each feed, and then the site."""
+        return self.scopes.by_scope(values)
