@@ -80,6 +80,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Promising and shedding
 
 - [one-lever](one-lever.md): why slices went; who chooses between cap and throttle; the dip; rises along slopes.
+- [lever-mends](lever-mends.md): withdrawn raises, shallow throttles, and where the margins of `firm` and `calm` go.
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
 - [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
 - [reserve-timing](reserve-timing.md): measuring how long a trigger takes, and leaving a slow reserve to the leader.
