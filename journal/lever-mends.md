@@ -53,11 +53,11 @@ The guess was that real processes lose more than the simulator. It is the seed i
 
 The plan takes nothing from those gangs. But an event's first round caps them by a tenth, as cover for caps that may fail, and raises them as the others are proved. A gang that waits over 2.5 s for that has about two servers that ignored the first command. They count as failed for 60 s, since a cap so close to the job's draw cannot be seen to work. A failed cap is not raised under a limit. Its second try has worked, though, so it holds all 64 servers back for the whole event.
 
-The bounds count such a server at its job's full draw whatever its cap. So it is safe to raise it when the plan takes nothing from its job. With that one condition, seed 1 lost 4.01%.
+The bounds count such a server at its job's full draw whatever its cap. So it is safe to raise it when the plan takes nothing from its job. With that one condition in `plan/raises.py`, seed 1 lost 4.01%.
 
 ## What the sweeps found
 
-Of about 550 fresh runs, eight failed, and no two for quite the same cause. Each that was mended is a stored plan.
+Of about 500 fresh runs, eight failed, and no two for quite the same cause. Each that was mended is a stored plan.
 
 | plan | cause | mend |
 | --- | --- | --- |
