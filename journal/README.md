@@ -101,6 +101,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [every-rise-asks](every-rise-asks.md): large gangs, dropped moves, boots, far relays, and the rise that is let through alone.
 - [what-may-follow](what-may-follow.md): five wrong answers of the ramp and of eased limits, and which of them were limits.
 - [ramp-book](ramp-book.md): every rise as a claim in one book, and how the pace came back.
+- [many-saves](many-saves.md): what saves may cancel out, when a program's word counts, and 9.6 to 55 checkpoints a second.
+- [start-allowance](start-allowance.md): permits in place of a gate for each start, and where the rest of a start's cost lies.
 - [missed-claims](missed-claims.md): five rises that the book could have foreseen, and what room for each costs.
 - [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths. **Superseded** by [one-lever](one-lever.md).
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.

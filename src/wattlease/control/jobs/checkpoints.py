@@ -202,6 +202,7 @@ class Checkpoints:
             restoring = bool((snapshot.phase == Phase.FETCHING.value).any())
             self._begin_routine(snapshot, unfit, limited | restoring)
         self._ask(snapshot, parking)
+        self.ramp.saves_under_way(self._attempting, now)
         self._setbacks = {number: x for number, x in self._setbacks.items() if x.job.placed}
         self._hindered = {number: x for number, x in self._hindered.items() if x[0] > now}
 

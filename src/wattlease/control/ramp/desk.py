@@ -141,6 +141,9 @@ class RampDesk:
         """The jobs, by their first servers, that there is room to bring back from a save."""
         return self._saves.claim_saves(heads, snapshot, pressing, self.waiting)
 
+    def saves_under_way(self, servers: Mask, now: LeaseTime) -> None:
+        self._saves.under_way(servers, now)
+
     def save_written(self, servers: list[int], now: LeaseTime) -> None:
         """This job's program has written its files, and says that it has gone back to its work."""
         self._saves.written(servers, now + self._ratings.pause_settle_s)

@@ -97,6 +97,10 @@ class SaveClaims:
         self._add_up(snapshot)
         self._take_turns(snapshot.now)
 
+    def under_way(self, servers: Mask, now: LeaseTime) -> None:
+        """Their orders may yet arrive, so a report of a job at work shows no return."""
+        self._saving_at[servers] = now
+
     def written(self, servers: list[int], back_by: LeaseTime) -> None:
         """Every rank of this job has left its save, and goes on as it would from a pause."""
         head = servers[0]
