@@ -51,13 +51,13 @@ Slow saves gain little, and cannot gain much: a site whose programs idle for 2 s
 
 ## What idling programs showed
 
-The plant's programs had never idled in a save, so only two tests had exercised the claim. `true_save_s` and the variation `frequent_saves` now do. It was forced on about 90 fresh runs, and the three old bugs' plans are stored as `saves-SEED`.
+The plant's programs had never idled in a save, so only two tests had exercised the claim. `true_save_s` and the variation `frequent_saves` now do. It was forced on about 90 fresh runs, and the plans of the three bugs are stored as `saves-SEED`.
 
 | finding | outcome |
 | --- | --- |
 | Rises of up to 2.7 times the limit, as jobs were parked | My plant was wrong: it brought a held program back to full power. It now idles only in routine saves. |
 | A gang came back from idle while its upload drew too, at 1.04 of the limit | An old bug. The test of whether it needs a cap now counts the write. |
-| A job's load was said to have fallen by 326 W | An old bug. A lagging meter showed the dip after the save had ended, and the table of loads believed it. |
+| A job's load was said to have fallen by 326 W | The old leader saved too seldom to show it in that run. A lagging meter showed the dip after the save had ended, and the table of loads believed it. |
 | Orders that came 5 s late began saves with no claim, 10.8 kW against 6.3 claimed | An old bug. A report of a job at work, from before its order had come, counted as its return. The claim now stands while the attempt does. |
 | Two runs with gangs that no cap makes fit | The guarantee's stated exception. The variation does not make such gangs idle. |
-| A server's high bound was 1 W under its true 1,277 W, in a mixed run with idling programs | Not traced. |
+| A server drew 1,424 W against a bound of 1,416, in a mixed run that the old leader passes | Not mended. Its workload was declared 15% low, and its jobs saved every 5 s, so no agent ever watched a whole swing of 13 s. A new job then counted as declared. The check excuses that, but seems to have taken the new job for the last one on that server. |
