@@ -42,6 +42,8 @@ The simulator ran the scenario at a 32nd of its size, with the same mix by watts
 The first three changes were not timed apart. By the arithmetic above, the most at once gives 1.6 times, the word 4, and the wider share 1.7.
 The steepest rise was 0.56 to 0.61 of the limit in every simulated run, and 0.62, 0.72 and 0.89 in the three drills, whose steepest second may have been the event's return.
 
+A fourth drill had programs that idle for up to 0.2 s, and killed the leader four times among their saves. It took 39 checkpoints a second and kept every promise, with a steepest rise of 0.88.
+
 **The simulator hid the largest real cost.** Its uploads are instant. On real processes the leader heard of a save only after two TLS uploads, and with checkpoints of 40 GB that is seconds in which the job is long back at work. So agents now send `Written` as the upload begins.
 
 **The limit.** A claim now lasts two rounds, or 0.4 s: the word comes within 0.1 s, and the rise has 0.2 s. About 330 kW are away on average, since a gang of 355 kW must wait for the others to drain. That is 820 kW a second, or about 95 checkpoints.
