@@ -107,6 +107,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [shared-pace](shared-pace.md): gentle events in different halls take turns, and one that finds none is refused.
 - [roll-call-first](roll-call-first.md): shedding nothing for a request that lost servers will get refused, and the case that no program can avoid.
 - [ceilings](ceilings.md): what a new leader may assume of silent servers under a minute's limit.
+- [returns](returns.md): where the ramp's room went in a return, holding swings at their troughs, and why caps got no slope.
 - [ramp-pace](ramp-pace.md): timing quick caps, early rounds, and why taking turns was slower.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple. **Superseded** by [one-lever](one-lever.md).
