@@ -88,6 +88,8 @@ class PlanInput:
     carried: Carried
     load_is_sold: bool = False
     """A reserve may fire soon, and is short of whatever a limit takes beyond its need."""
+    rated_cap_w: Floats | None = None
+    """By server: the highest cap that keeps the ratings which are not among the limits."""
     ramp_is_full: bool = False
     """A rise has lately been refused for want of room."""
 
@@ -130,7 +132,7 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     spared = parking.spared | launching | view.turns.running
     if ending := is_ending(given.limits, view):
         given = replace(given, carried=_ahead_of_the_return(given))
-    course = _course(given, spared, ending)
+    course = _within_ratings(given, _course(given, spared, ending), shed)
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
@@ -198,6 +200,15 @@ def _course(given: PlanInput, spared: Mask, ending: bool) -> _Course:
         chosen = choose(view, planner(), aimed, spared)
     wanted = chosen.levels(view, present)
     return _Course(chosen.plan, wanted, planner, carried._replace(chosen=chosen))
+
+
+def _within_ratings(given: PlanInput, course: _Course, shed: Shed) -> _Course:
+    """A cap that takes power goes out at once. Any other is left to the backstops."""
+    if (most_w := given.rated_cap_w) is None:
+        return course
+    np.minimum(shed.cap_w, most_w, out=shed.cap_w, where=most_w < given.view.draws.high_w)
+    cap_w = np.minimum(course.plan.cap_w, most_w)
+    return course._replace(plan=replace(course.plan, cap_w=cap_w))
 
 
 def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
@@ -269,7 +280,7 @@ def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
 
 def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
     taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.free_high_w))
-    return view.inventory.scopes.any_by_hall(goal.priced | taken)
+    return view.inventory.scopes.halls_with(goal.priced | taken)
 
 
 def _without(raises: Raises, view: SiteSnapshot, falls: Falls, backstops: Backstops) -> Raises:
