@@ -149,3 +149,22 @@ class LiveSite:
     def end_jobs(self, count):
         for job in self.cluster.genesis.running[:count]:
             self.ask(api.CancelJob(job.id))
+
+    def foreseen_and_true_losses(self, deadline_s, hold_s, share):
+        """By team, for an event that takes this share of the offer. The truth is the plant's."""
+
+        def progress_s(at):
+            self.wait(self.seconds(at) - self.world.t_s)
+            instances = self.cluster.plant._instances
+            return {x.launch.job: instances.progress_s[row] for row, x in instances._by_row.items()}
+
+        request = api.EventRequest("e", deadline_s, hold_s, drop_mw=999)
+        request = replace(request, drop_mw=share * self.ask(api.PreviewEvent(request)).feasible_mw)
+        preview, event = self.ask(api.PreviewEvent(request)), self.ask(api.SubmitEvent(request))
+        assert event.result == "accepted", event.reason
+        before, after, lost = progress_s(event.due), progress_s(event.end), {}
+        for number, job in self.leader.ledger.state.jobs.items():
+            own = 1 - (after[number] - before[number]) / hold_s
+            lost.setdefault(job.team, []).extend([own] * job.spec.servers)
+        true = {team: float(np.mean(each)) for team, each in lost.items()}
+        return {each.team: each.work_lost for each in preview.teams}, true

@@ -22,12 +22,14 @@ from tests.settlement.october import (
     state_with,
 )
 from wattlease.config.contract_file import read_contract
+from wattlease.ledger.limit_losses import add_losses
 from wattlease.ledger.statements import statement
 from wattlease.ledger.traces import add_team_losses, drop_trace
 from wattlease.model.api import GetStatement, ProblemError
 from wattlease.model.chronicle import month_span
 from wattlease.reports.settlement.month import MoneyLine
 from wattlease.reports.settlement.parts import SETTLEMENT_PARTS
+from wattlease.reports.statement import page
 
 NOON = "2026-10-15T12:00+02:00"  # A Thursday.
 NO_TOLERANCE = replace(CONTRACT, penalties=replace(CONTRACT.penalties, tolerance_share=0))
@@ -274,3 +276,14 @@ def test_a_slip_in_a_contract_is_named(tmp_path, text, cause):
     (tmp_path / "contract.toml").write_text(f"time_zone = 'UTC'\n{text}")
     with pytest.raises(ValueError, match=cause):
         read_contract(tmp_path / "contract.toml")
+
+
+def test_what_standing_limits_cost_counts_under_the_contract_with_no_programme(tmp_path):
+    state, meter = october(), meter_file(tmp_path)
+    before = settled(state, meter)
+    add_losses(state.limit_losses, {"vision": 7200.0}, at("2026-09-30T22:30Z"))
+    after = settled(state, meter)
+    assert after.costs[-1][:2] == ("vision, under standing limits", 2)
+    assert (after.due, after.net) == (before.due, before.net - 3)
+    assert "2.00" in page(after.statement).partition('id="limit-losses"')[2]
+    assert not settled(state, meter, replace(CONTRACT, programme="other")).costs

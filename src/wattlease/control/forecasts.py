@@ -1,14 +1,17 @@
 """What an event would cost the jobs, for previews and for rehearsals in shadow mode."""
 
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from wattlease.control.arrays import NEVER, Ints, Mask
+from wattlease.control import ramp_limit
+from wattlease.control.arrays import NEVER, Floats, Ints, Mask
 from wattlease.control.events.answers import Events
 from wattlease.control.jobs.savings import foresee
 from wattlease.control.limits import Limit, binding
 from wattlease.control.metering.throughput import Throughput
+from wattlease.control.plan.first_shot import first_shot
 from wattlease.control.plan.levels import aims_w, levels
 from wattlease.control.plan.planner import Plan, Planner
 from wattlease.control.power.agenda import Agenda
@@ -20,10 +23,13 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.records import EventRecord
 from wattlease.model import views
 from wattlease.model.jobs import JobSpec
+from wattlease.model.lever import SLOPE_S, THROTTLE_SLOWDOWN
 from wattlease.model.site import Site
+from wattlease.model.teams import TeamLoss
 from wattlease.model.timing import LeaseTime
 
-MOST_NAMED = 20
+MOST_NAMED, MOST_TEAMS = 20, 100
+HOUR_S = 3600.0
 
 
 @dataclass(eq=False)
@@ -78,11 +84,32 @@ class Forecaster:
         sliced &= (speed > 0) & ~moved
         view.jobs_sliced = int(sliced.sum())
         view.jobs_capped = int(((speed > 0) & (speed < 1) & ~sliced).sum())
+        speed = self._with_first_shot(speed, limit, snapshot)
         view.work_lost = float((units.value * (1 - speed)).sum() / max(units.value.sum(), 1e-9))
+        if isinstance(view, views.Preview):
+            view.teams = _by_team(1 - speed, limit.end - limit.due, snapshot, self.allocations)
         if away := self.allocations.interrupted.values():
             count, lost = _even_cut([job.spec for job in away], limit, snapshot)
             if lost > view.work_lost:
                 view.jobs_capped, view.work_lost = count - view.jobs_sliced - view.jobs_paused, lost
+
+    def _with_first_shot(self, speed: Floats, limit: Limit, view: SiteSnapshot) -> Floats:
+        """Mean speeds over the window, if throttles must first stand in for caps.
+
+        Those that the plan does not need stay on until the caps have bitten, and are then lifted
+        in turn at the ramp's pace.
+        """
+        if (shot := first_shot(view, limit, np.zeros_like(view.run))) is None:
+            return speed
+        draws, units, each = view.draws[shot.servers], view.units, np.ones(view.inventory.count)
+        capped = self.throughput.capped_speeds(view, shot.servers, draws.knee_w)
+        throttled = capped * draws.share(shot.cap_w) ** THROTTLE_SLOWDOWN * shot.run
+        each[shot.servers] = np.where((shot.cap_w < draws.knee_w) | ~shot.run, throttled, 1)
+        slower = np.maximum(speed - units.least(each[units.parts.heads]), 0)
+        back_s = slower @ view.busy_w / ramp_limit.top_pace_w_per_s(view.inventory.site)
+        lasts_s = view.ratings.cap_check_s + SLOPE_S + back_s / 2
+        mean: Floats = speed - slower * min(lasts_s / max(limit.end - limit.due, 1e-3), 1)
+        return mean
 
 
 def foreseen_plan(
@@ -90,11 +117,21 @@ def foreseen_plan(
 ) -> tuple[Plan, Mask, Mask]:
     """The plan under these limits, and the units that are moved and parked for the first."""
     snapshot = agenda.floor_cache.snapshot
-    wanted = [levels(each, snapshot) for each in limits]
+    wanted = [levels(_half_over(each, snapshot.now), snapshot) for each in limits]
     moved, parked, freed_w = foresee(wanted[0], agenda, need, allocations)
-    wanted[0].aim_w += freed_w
     planner = Planner(snapshot, wanted[0].at, aims_w(wanted), gone=moved | parked)
+    wanted[0].aim_w += freed_w
+    # A job that is held down swings less, which leaves room for a higher aim.
+    plan = planner.solve(aims_w(wanted))
+    swings_w = snapshot.units.sum(snapshot.draws.swing_w(plan.cap_w, plan.run))
+    wanted = [each.under(snapshot, swings_w) for each in wanted]
+    wanted[0].aim_w += freed_w
     return planner.solve(aims_w(wanted)), moved, parked
+
+
+def _half_over(limit: Limit, now: LeaseTime) -> Limit:
+    """As it is governed in the middle of its window. At the opening, the aim is lower."""
+    return replace(limit, before_s=limit.due - now + min(limit.end - limit.due, HOUR_S) / 2)
 
 
 def _leaving_at(limit: Limit, agenda: Agenda) -> LeaseTime:
@@ -107,6 +144,21 @@ def _leaving_at(limit: Limit, agenda: Agenda) -> LeaseTime:
 def _ids(heads: Ints, allocations: Allocations) -> list[str]:
     jobs = map(allocations.job_on, heads[:MOST_NAMED].tolist())
     return [job.id for job in jobs if job]
+
+
+def _by_team(
+    lost: Floats, window_s: float, view: SiteSnapshot, live: Allocations
+) -> list[TeamLoss]:
+    """`lost` is by unit. Load of no known job is no team's."""
+    parts = view.units.parts
+    servers, lost_servers = Counter[str](), defaultdict[str, float](float)
+    rows = parts.heads.tolist(), parts.size.tolist(), lost[view.units.of_part].tolist()
+    for head, size, share in zip(*rows, strict=True):
+        if job := live.job_on(head):
+            servers[job.team] += int(size)
+            lost_servers[job.team] += share * size
+    ranked = sorted(lost_servers.items(), key=lambda each: (-each[1], each[0]))[:MOST_TEAMS]
+    return [TeamLoss(x, servers[x], n / servers[x], n * window_s) for x, n in ranked if n > 0]
 
 
 def _even_cut(away: list[JobSpec], limit: Limit, snapshot: SiteSnapshot) -> tuple[int, float]:

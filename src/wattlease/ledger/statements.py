@@ -12,6 +12,7 @@ from typing import TypeVar
 from wattlease.ledger.chronicle import HOUR_S, Hour, position
 from wattlease.ledger.event_views import verdict_of
 from wattlease.ledger.figures import counted_from_w, figures_of
+from wattlease.ledger.limit_losses import lost_between
 from wattlease.ledger.points import points_of
 from wattlease.ledger.programmes import adds_up, sold_drops, sold_w
 from wattlease.ledger.records import EventRecord, State
@@ -103,6 +104,7 @@ def statement_in_pieces(
         watched_h=sum(x.watched_s * _inside(x, since, until) for x in hours) / HOUR_S,
         consumed_mwh=sum(x.energy_j * _inside(x, since, until) for x in hours) / HOUR_S / 1e6,
         terms=terms,
+        limits_lost_server_s=lost_between(state.limit_losses, since, until),
     )
 
 

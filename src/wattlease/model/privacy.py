@@ -63,7 +63,7 @@ def visible(view: object, role: Role) -> object:
         case views.JobView():
             return replace(view, spec=_without_secrets(view.spec), cause=view.cause and HIDDEN)
         case views.Preview() if role == "grid":
-            view = replace(view, leaving=None)
+            view = replace(view, leaving=None, teams=[])
         case views.Trace() if role == "grid":
             view = replace(view, costs=[])
     return _without_text(view) if role == "grid" else view

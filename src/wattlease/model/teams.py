@@ -24,6 +24,16 @@ class TeamTerms(Struct, frozen=True, gc=False):
     """The accounts that may submit jobs in it."""
 
 
+class TeamLoss(Struct):
+    """What an event would cost one team's jobs, as they are placed now."""
+
+    team: str
+    servers: int
+    work_lost: float
+    """The share of their progress that is lost during the window, each job by its servers."""
+    lost_server_s: float
+
+
 class TeamView(Struct):
     name: str
     terms: TeamTerms

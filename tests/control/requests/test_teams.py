@@ -1,6 +1,6 @@
 """Teams' terms and losses in the ledger, and what a user's job may ask for."""
 
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 
@@ -9,8 +9,10 @@ from wattlease.control.requests.teams import TeamViews, team_change
 from wattlease.ledger import entries, teams
 from wattlease.ledger.records import FORMAT, State
 from wattlease.ledger.state import Ledger, decode, encode
+from wattlease.ledger.statements import statement
 from wattlease.model import api
 from wattlease.model.access import Identity
+from wattlease.model.chronicle import month_span
 from wattlease.model.jobs import JobSpec
 from wattlease.model.teams import MAX_SET_TEAMS, TeamTerms
 from wattlease.replication.access import TokenCreated
@@ -92,3 +94,32 @@ def test_the_teams_are_bounded_and_none_with_terms_is_forgotten():
     teams.charge_teams(known, {f"old{n}": 1.0 for n in range(teams.KEPT_TEAMS)}, NOON)
     teams.charge_teams(known, {"new": 1.0}, NOON + teams.HALF_LIFE)
     assert len(known) == teams.KEPT_TEAMS and known.keys() > {"new", *with_terms}
+
+
+def test_a_user_reads_only_its_own_teams(ledger):
+    def listed(**asked):
+        request = confined(api.ListTeams(**asked), ANN, ledger)
+        return [team.name for team in TeamViews(ledger.state, NOON).page(request).items]
+
+    assert listed() == ["default"]
+    for name, member in (("vision", "ann"), ("rich", "bob")):
+        set_team(ledger, name, members=(member,))
+    assert listed() == listed(member="bob") == ["vision"]
+    assert confined(api.GetTeam("vision"), ANN, ledger) == api.GetTeam("vision")
+    for request in (api.GetTeam("rich"), api.GetTeam("default"), api.SetTeam("vision", weight=9)):
+        with pytest.raises(api.ProblemError):
+            confined(request, ANN, ledger)
+
+
+def test_a_statement_has_what_standing_limits_cost_each_team_in_the_month_of_any_zone(ledger):
+    def stated(month, zone=UTC):
+        request = api.GetStatement(month, *month_span(month, zone))
+        return statement(request, "s", decode(encode(ledger.state)), NOON).limits_lost_server_s
+
+    apply(ledger, entries.JobSubmitted("j", JobSpec("work", servers=4), team="vision"))
+    for hours, lost_s in ((-200, 1.0), (-14, 10.0), (0, 100.0), (300, 1000.0)):
+        apply(ledger, teams.TimeLost({1: lost_s}), NOON + timedelta(hours=hours))
+    assert (stated("2030-06"), stated("2030-07")) == ({"vision": 44}, {"vision": 4400})
+    assert stated("2030-07", timezone(timedelta(hours=9))) == {"vision": 4440}
+    apply(ledger, teams.TimeLost({1: 1.0}), NOON + timedelta(days=500))
+    assert len(ledger.state.limit_losses) == 1

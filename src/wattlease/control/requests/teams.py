@@ -53,7 +53,8 @@ class TeamViews:
 
     def page(self, request: api.ListTeams) -> Page[TeamView]:
         words = folded(request.search.strip())
-        found = [self.view(name) for name in self._names if words in folded(name)]
+        names = teams_of(request.member, self._teams) if request.member else self._names
+        found = [self.view(name) for name in names if words in folded(name)]
         found.sort(key=lambda team: (-team.recent_lost_server_s, team.name))
         return Page(found[request.offset : request.offset + request.limit], len(found))
 
@@ -69,10 +70,14 @@ def team_change(request: api.SetTeam | api.ResetTeam, teams: Teams) -> TeamChang
     return TeamSet(request)
 
 
+def teams_of(account: str, teams: Teams) -> list[str]:
+    own = sorted(name for name, x in teams.items() if x.terms and account in x.terms.members)
+    return own or [DEFAULT_TEAM]
+
+
 def within_terms(request: api.SubmitJob, account: str, teams: Teams) -> api.SubmitJob:
     """A user's new job, with its team filled in. Raises if it asks for more than that team may."""
-    own = sorted(name for name, x in teams.items() if x.terms and account in x.terms.members)
-    own = own or [DEFAULT_TEAM]
+    own = teams_of(account, teams)
     team = request.team or own[0]
     if team not in own:
         raise ProblemError("invalid", f"{account} is not in team {team!r}, but in {', '.join(own)}")

@@ -48,7 +48,7 @@ class SettledMonth(NamedTuple):
     payments: list[MoneyLine]
     penalties: list[MoneyLine]
     costs: list[MoneyLine]
-    """One for each team."""
+    """One for each team, and one more if standing limits have slowed it."""
     notes: list[str]
     """What a reader must know before relying on the sums."""
 
@@ -119,7 +119,7 @@ def settle_month(
         runs=runs,
         payments=[line for line in _payments(contract, intervals, reserves) if line.price],
         penalties=[line for line in _penalties(contract, intervals, reserves) if line.price],
-        costs=_costs(contract, events),
+        costs=[*_costs(contract, events), *_costs_of_limits(contract, statement)],
         notes=notes,
     )
 
@@ -165,6 +165,13 @@ def _costs(contract: Contract, events: list[StatedTerms]) -> list[MoneyLine]:
     ]
 
 
+def _costs_of_limits(contract: Contract, statement: Statement) -> Iterator[MoneyLine]:
+    """A standing limit has no programme, so only the contract that has none counts it."""
+    for team, lost_s in statement.limits_lost_server_s.items() if not contract.programme else ():
+        item = f"{team or '(other teams)'}, under standing limits"
+        yield MoneyLine(item, lost_s / 3600, "server-hours", 0 - contract.server_hour_cost)
+
+
 def _unfinished(statement: Statement, unread: int) -> Iterator[str]:
     if not statement.complete:
         yield "Not final: the month, or one of its events, is not over."
@@ -194,6 +201,7 @@ def _left_out(
     reserves: list[StatedReserve],
 ) -> Iterator[str]:
     trials = [event.id for event in statement.terms if is_trial(event, contract)]
+    uncounted = "payments and costs" if contract.programme else "payments"
     named = {*trials, *(event.id for event in events)}
     for text, names in {
         "The site's own trials, which nobody pays for": trials,
@@ -210,7 +218,7 @@ def _left_out(
         "Events whose cost to the jobs was not recorded by team, and is left out": [
             event.id for event in events if event.parts and event.lost_server_s is None
         ],
-        "Standing limits, whose payments and costs are not counted here": [
+        f"Standing limits, whose {uncounted} are not counted here": [
             limit.id for limit in statement.standing_limits
         ],
     }.items():
