@@ -118,6 +118,10 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
+- [low-end](low-end.md): a drop with a hall cut off, or just after a blip, counts from the low end of its baseline.
+- [stated-budget](stated-budget.md): a fault budget of any one hall, what it costs, and a hall that loses power.
+- [sags](sags.md): learning nothing from a fall of under a second.
+- [unknown-verdicts](unknown-verdicts.md): why kept windows still read `unknown`, and what was not done about it.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try. **Superseded** by [one-lever](one-lever.md).
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
@@ -224,6 +228,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 
 - [changed-tests](changed-tests.md): a second reading of the tests and checks that changed as the leader was rebuilt.
 - [ci](ci.md): every lane from one pool of cores, and what `make test` leaves to CI. That choice is **superseded** by [quick-checks](quick-checks.md).
+- [offer-limits](offer-limits.md): an offer's table of what limits it, the cause of an offer of 0, and a lane that one slow preview closed.
 - [quick-checks](quick-checks.md): a budget for `make test`, forks of warmed-up sites, where the simulator's time goes, and the benchmarks that were deleted.
 - [plant](plant.md): one simulated site for drills and the simulator.
 - [campus-plant](campus-plant.md): the throttle, and feeds and batteries whose halls are on several machines.
@@ -273,3 +278,4 @@ These were built on the leader of `9449c45`, which [the merge](one-line.md) left
 - [leader-at-scale](leader-at-scale.md): the leader's steps up to 500,000 servers, and the next limits.
 - [command-start](command-start.md): how soon a command starts.
 - [least-speed](least-speed.md): a floor on a job's speed that holds with no leader, and what it costs an offer.
+- [paths](paths.md): what a server does by its own clock, and what a ride-through costs.

@@ -10,6 +10,7 @@ Logged, and so read from the ledger:
   `Arrivals`, `StartClaims`   the starts that another scheduler was granted
   `Quotes`                 the load from which each offer that still stands has counted
   `Inventory.*`, `Allocations.*`, `Commitments`, `Reserves`   the site, its jobs and its promises
+  `Scopes`, `RatedScopes`   its electrical tree, and the ratings in that
   `MovingLimits`, `StandingLimits`, `LimitDesk`, `LimitRecorder`   standing limits, the limits
                            that they have taken, and their verdicts
   `Returns`                the events that are over, and whose power is not yet back
@@ -51,10 +52,13 @@ At its worst:
   `SleepManager`           a server that is waking may still get an order to shut down
 
 Forgotten, because it is worked out afresh or costs only a little time or throughput:
+  `RatingKeeper`           which ratings could bind. The first plan of a term has them
+  `BookedFalls`            servers keep the last leader's, until this one has made its own
   `Governor`               prices, and the credit of a window's mean. A debt is rebuilt
   `Events`, `Confirmer.*`, `PendingBookings`   unanswered requests, which clients send again
   `Glides`, `Stagger`      the way down to each target, and the order in which leases would end.
                            Until they are renewed, leases count as long as the log allows
+  `StartAllowance`         permits that no start has used. Each grant is logged
   `SlowAnswers`            how slowly servers answered an event. A new term soon probes again
   `Timelines`              events' times that are not yet logged, which then stay unknown
   `FairShares`             whose turn it is to be paused. The lost time that decides it is logged
@@ -66,7 +70,7 @@ Forgotten, because it is worked out afresh or costs only a little time or throug
   `Probes.*`, `Chronicler`, `AlarmLog`   tries and turns under way; the hour's unlogged part; what
                            has been said
   `JobDesk`, `Evacuation.*`, `JobRequestHandler`, `AgendaSource`, `Forecaster`, `Baselines`,
-  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`,
+  `PowerRecorder`, `Sampler`, `SampleCadence`, `Throughput`, `Crashes`, `Sags`,
   `Decisions`, `Outbox`   caches and plumbing
 """
 
@@ -111,8 +115,8 @@ class Memory:
         self.inherited_starts: tuple[GrantedStart, ...] = tuple(
             x for x in logged.starts if x.request.workload in inventory.workload_index
         )
-        halls = None, *inventory.site.halls
-        self.inherited_offers = tuple(x for x in logged.offers if x.hall in halls)
+        known = {inventory.scopes.names(scope).name for scope in inventory.scopes.recorded}
+        self.inherited_offers = tuple(x for x in logged.offers if x.hall in known)
         self.inherited_catch_ups = tuple(logged.catch_ups or ())
 
     def act_for(self, event: str, more: Preparations) -> None:

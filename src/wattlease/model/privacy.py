@@ -34,11 +34,15 @@ FOR_THE_GRID = frozenset(
             "Risk.why",
             "doing",
         ),
+        *("OfferLimit.cause", "OfferLimit.what", "OfferLimit.remedy"),
         # The site's layout, above its servers.
         *(
             "site",
             "hall",
             "rack",
+            "scope",
+            "within",
+            "ScopeView.name",
             "HallView.name",
             "RackView.name",
             "controlled",

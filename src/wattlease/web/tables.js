@@ -1,12 +1,13 @@
 // The offer, and the cluster's own machines.
 import { byId, cell, chip, element, fill, numberCell, row, setText } from "./dom.js";
+import { showLimits } from "./offer_limits.js";
 import { scopeName } from "./terms.js";
 import { count, duration, percent, power } from "./units.js";
 
 const ROLE_TONES = { leader: "good", follower: "idle", silent: "bad" };
 
-export function showOffer({ hall, firm, baseline_mw }) {
-  setText("offer-scope", `for ${scopeName(hall)}, from its baseline of ${power(baseline_mw)}`);
+export function showOffer({ firm, baseline_mw, ...where }) {
+  setText("offer-scope", `for ${scopeName(where)}, from its baseline of ${power(baseline_mw)}`);
   fill(byId("offer"), [firm, baseline_mw], () =>
     firm.map(({ deadline_s, firm_mw }) => {
       const bar = element("div", "bar");
@@ -17,8 +18,7 @@ export function showOffer({ hall, firm, baseline_mw }) {
       return row(element("th", "", duration(deadline_s)), numberCell(amount), numberCell(limit), share);
     }),
   );
-  const limits = firm.map((it) => `Within ${duration(it.deadline_s)}: ${it.limited_by}`);
-  fill(byId("offer-limits"), limits, () => limits.map((limit) => element("p", "", limit)));
+  showLimits("offer-limits", firm);
 }
 
 const group = (title, note, chips) =>

@@ -34,7 +34,8 @@ class Recovery:
             self.power_w += count * 2000 * np.clip((self._times - now - late_s) / takes_s, 0, 1)
 
     def next_round_at(self, now, course):
-        return self._book.best_moment(2000.0 * (np.arange(len(Course)) == course), now, now + 0.2)
+        refused_w = 2000.0 * (np.arange(len(Course)) == course)
+        return self._book.best_moment(refused_w, now, now + 0.2) or now + 0.2
 
     @property
     def steepest_w(self):
@@ -48,6 +49,14 @@ def test_timed_caps_return_at_four_fifths_of_the_limit_whatever_speed_they_share
         recovery.ask(now, 2000, Course.TIMED_CAP, 0.005, takes_s)
     assert recovery.steepest_w <= 1e6 + 1
     assert recovery.power_w[-1] > 0.8 * 30e6
+
+
+def test_resumes_leave_room_for_untimed_caps_that_prove_a_quarter_slower_than_rated():
+    recovery = Recovery()
+    recovery.ask(4.0, 2000, Course.CAP, 0.005, 2.5)
+    for now in np.arange(6.0, 9.0, 0.05):
+        recovery.ask(now, 2000, Course.STEP, 0.005, STEP_S)
+    assert recovery.steepest_w <= 1e6 + 1
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from wattlease.control.events.answers import Events
 from wattlease.control.limits import Limit
 from wattlease.control.power import gate
-from wattlease.control.power.admission import Admission, FirmOffer, least_offer
+from wattlease.control.power.admission import Admission
 from wattlease.control.power.agenda import Agenda
+from wattlease.control.power.firm_offers import FirmOffer, least_offer
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.ledger.answering import LATE_S, check_times
 from wattlease.ledger.entries import EventAmended, ScheduleAnswered
@@ -57,7 +58,8 @@ class ScheduleTrial:
         live = live_intervals(events.ledger.state, request.id, self._effective)
         self._replaced = {self._terms(x.request, x.due, x.end): x for x in live}
         """The intervals in force that this revision does not ask for again."""
-        self._sold = OtherProgrammes(self._amounts(request.intervals[0]), self._others())
+        self._position = snapshot.inventory.scopes.position(snapshot.inventory.scope_of(request))
+        self._sold = self._sold_to_others()
         self._kept: list[EventRecord] = []
         self._drafts = [x for n in range(len(request.intervals)) if (x := self._sort(n, snapshot))]
         self._unjudged = deque(self._drafts)
@@ -78,12 +80,13 @@ class ScheduleTrial:
     def judge_next(self, snapshot: SiteSnapshot) -> None:
         place, event = self._unjudged.popleft()
         [limit], agendas = self._commitments.parts(event), self._events.agendas
-        if fault := self._fault(event, limit, snapshot):
+        if fault := self._fault(limit, snapshot):
             fits, firm = False, FirmOffer(0.0, fault)
         else:
             agenda, wary = agendas.current(snapshot), agendas.for_offer(snapshot)
             fits = self._admission(agenda, limit).accepts()
             firm = least_offer(self._admission(x, limit).offer() for x in wary)
+            firm = firm.in_doubt(*self._events.baselines.unproved_of(snapshot, event))
         floor_w = limit.baseline_w - firm.drop_w
         if fits or firm.drop_w:
             self._limits.append(limit if fits else with_fields(limit, target_w=floor_w))
@@ -95,7 +98,7 @@ class ScheduleTrial:
             baseline_mw=event.baseline_w / 1e6,
             feasible_mw=max(drop_w, 0.0) / 1e6,
             feasible_limit_mw=floor_w / 1e6 if firm.drop_w else None,
-            reason=None if fits else firm.limited_by,
+            reason=None if fits else firm.explained,
             since=self._effective if asked.start < self._effective else None,
         )
 
@@ -109,7 +112,7 @@ class ScheduleTrial:
             return False
         if not booked:
             return True
-        others = OtherProgrammes(booked[0].request, self._others())
+        others = self._sold_to_others()
         if any(x.request.drop_mw and others.most_w(x.due, x.end) > x.stacked_w for x in booked):
             return False
         if snapshot.allocations.maintenance or any(
@@ -124,6 +127,7 @@ class ScheduleTrial:
         answer = ScheduleAnswer(
             request.id, request.revision, request.hall, request.programme, self.actor, answers
         )
+        answer = replace(answer, rack=request.rack, scope=request.scope)
         if infeasible := [each for each in answers if each.outcome == "infeasible"]:
             first = f"the first from {infeasible[0].asked.start.isoformat(timespec='seconds')}"
             reason = f"{len(infeasible)} of {len(answers)} intervals cannot be kept, {first}"
@@ -156,15 +160,16 @@ class ScheduleTrial:
             if (hold_s := (self._effective - x.due).total_seconds()) > 0
         ]
 
-    def _others(self) -> list[EventRecord]:
-        return [event for event in self._commitments.events() if event.schedule != self.request.id]
+    def _sold_to_others(self) -> OtherProgrammes:
+        others = (x for x in self._commitments.events() if x.schedule != self.request.id)
+        return OtherProgrammes(self._amounts(self.request.intervals[0]), others, self._position)
 
-    def _fault(self, event: EventRecord, limit: Limit, snapshot: SiteSnapshot) -> str | None:
+    def _fault(self, limit: Limit, snapshot: SiteSnapshot) -> str | None:
         fault = snapshot.unpromisable(limit.scope, limit.start)
         just_elected = snapshot.now < self._events.server_table.since + LATE_S
         if just_elected and (fault or snapshot.scheduler_silent):
             raise ProblemError("unavailable", fault or "the scheduler's adapter has not reported")
-        return fault or self._events.baselines.refusal(snapshot, event)
+        return fault
 
     def _sort(self, place: int, snapshot: SiteSnapshot) -> _Draft | None:
         """Answer an interval that needs no judging, or else draft its event."""
@@ -210,6 +215,8 @@ class ScheduleTrial:
             drop_mw=asked.drop_mw,
             limit_mw=asked.limit_mw,
             hall=self.request.hall,
+            rack=self.request.rack,
+            scope=self.request.scope,
             baseline_mw=asked.baseline_mw,
             programme=self.request.programme,
         )

@@ -31,7 +31,7 @@ class JobDesk:
         term: TermParts,
         agendas: AgendaSource,
         history: History,
-        seen: Callable[[], tuple[SiteSnapshot, Floats]],
+        seen: Callable[[JobRecord | None], tuple[SiteSnapshot, Floats]],
         probed: Callable[[], Mask],
     ) -> None:
         """`seen` gives the view and each job's speed, and `probed` what probes slow."""
@@ -94,6 +94,8 @@ class JobDesk:
         match reply:
             case tasks.Saved():
                 self.checkpoints.saved(server, reply, now)
+            case tasks.Written():
+                self.checkpoints.written(server, reply, now)
             case tasks.LacksRoom():
                 self.checkpoints.lacks_room(server, reply, now)
             case tasks.WantsSave():
@@ -125,3 +127,5 @@ class JobDesk:
             if isinstance(change, InstanceFound):
                 self.instances.failures.adopted(job, now)
         self.roll_call.applied(change, jobs, now)
+        if isinstance(change, GATED):
+            self.scheduler.allowance.forget()

@@ -23,7 +23,12 @@ from wattlease.control.plan.reach import is_out_of_reach
 from wattlease.control.plan.rooms import WantedRises, credit_after_j, may_be_over, room_under
 from wattlease.control.plan.shedding import Shed
 from wattlease.control.plan.slow_caps import with_slow_caps_working
-from wattlease.control.plan.steadying import steadied_caps_w, steadied_servers
+from wattlease.control.plan.steadying import (
+    IDLE_S,
+    is_ending,
+    steadied_caps_w,
+    steadied_servers,
+)
 from wattlease.control.plan.turn_room import (
     room_to_resume_w,
     with_room_to_resume,
@@ -34,6 +39,9 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.pieces import Pieces, at_once
+
+SLIGHTLY_OVER = 1.005
+"""A cap that is within this of a job's light phase holds its swing down well enough."""
 
 
 class ParkingNeeds(NamedTuple):
@@ -54,13 +62,15 @@ class Carried(NamedTuple):
     probed_since: Floats
     """By workload: when one of its jobs was first capped, to learn how much that slows it."""
     chosen: ChosenPlan | None
-    steadied: Mask | None = None
+    steadied: Mask
     """By server: its swing is held down, so that others come back sooner."""
+    steadied_until: LeaseTime = NEVER
+    """They are let go then, unless the ramp has been full again."""
 
     @classmethod
     def first(cls, inventory: Inventory, now: LeaseTime) -> "Carried":
         never_probed = np.full(len(inventory.site.workloads) + 1, NEVER)
-        return cls(now, {}, never_probed, None)
+        return cls(now, {}, never_probed, None, np.zeros(inventory.count, bool))
 
 
 @dataclass(frozen=True)
@@ -78,6 +88,10 @@ class PlanInput:
     carried: Carried
     load_is_sold: bool = False
     """A reserve may fire soon, and is short of whatever a limit takes beyond its need."""
+    rated_cap_w: Floats | None = None
+    """By server: the highest cap that keeps the ratings which are not among the limits."""
+    ramp_is_full: bool = False
+    """A rise has lately been refused for want of room."""
 
 
 @dataclass(frozen=True)
@@ -116,11 +130,13 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     launching = half_launched(view)
     first = parking.next_up | (launching & unlaunched(view))
     spared = parking.spared | launching | view.turns.running
-    course = _course(given, spared)
+    if ending := is_ending(given.limits, view):
+        given = replace(given, carried=_ahead_of_the_return(given))
+    course = _within_ratings(given, _course(given, spared, ending), shed)
     if course.wanted:
         course = _with_probes(view, course, shed)
         yield
-    course = _with_swings_held(view, course, shed)
+    course = _with_swings_held(given, course, shed, ending)
     for each in course.wanted:
         if not shed.caps_can_land(each) and shed.falls_short(each):
             shed.bridge(each, spared)
@@ -156,7 +172,18 @@ def plan_in_pieces(given: PlanInput) -> Pieces[RoundPlan]:
     return RoundPlan(falls, backstops, rises, over, holding, carried)
 
 
-def _course(given: PlanInput, spared: Mask) -> _Course:
+def _ahead_of_the_return(given: PlanInput) -> Carried:
+    """Choose the swings to hold early, so that their caps have settled when the window ends."""
+    view, carried = given.view, given.carried
+    if carried.steadied.any():
+        return carried
+    limited = np.any([view.inventory.within(limit.scope) for limit in given.limits], axis=0)
+    free = Plan.unlimited(view)
+    steadied = steadied_servers(view, free, carried.steadied, limited)
+    return carried._replace(steadied=steadied, chosen=None) if steadied.any() else carried
+
+
+def _course(given: PlanInput, spared: Mask, ending: bool) -> _Course:
     view, carried, chosen = given.view, given.carried, given.carried.chosen
     present = [
         levels(limit, view, credit_j=carried.credits_j.get(limit.identity, 0.0))
@@ -164,7 +191,8 @@ def _course(given: PlanInput, spared: Mask) -> _Course:
         if not is_out_of_reach(limit, view)
     ]
     at = min((each.at for each in present), default=view.now)
-    planner = cache(partial(Planner, view, at, aims_w(present), spared=spared))
+    most_w = steadied_caps_w(view, view.most_cap_w, carried.steadied) if ending else None
+    planner = cache(partial(Planner, view, at, aims_w(present), spared=spared, most_cap_w=most_w))
     if not present:
         return _Course(Plan.unlimited(view), [], planner, carried._replace(chosen=None))
     aimed = [with_room_to_resume(each, view) for each in present]
@@ -172,6 +200,15 @@ def _course(given: PlanInput, spared: Mask) -> _Course:
         chosen = choose(view, planner(), aimed, spared)
     wanted = chosen.levels(view, present)
     return _Course(chosen.plan, wanted, planner, carried._replace(chosen=chosen))
+
+
+def _within_ratings(given: PlanInput, course: _Course, shed: Shed) -> _Course:
+    """A cap that takes power goes out at once. Any other is left to the backstops."""
+    if (most_w := given.rated_cap_w) is None:
+        return course
+    np.minimum(shed.cap_w, most_w, out=shed.cap_w, where=most_w < given.view.draws.high_w)
+    cap_w = np.minimum(course.plan.cap_w, most_w)
+    return course._replace(plan=replace(course.plan, cap_w=cap_w))
 
 
 def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
@@ -189,16 +226,28 @@ def _with_probes(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
     return course._replace(plan=goal, carried=course.carried._replace(probed_since=since))
 
 
-def _with_swings_held(view: SiteSnapshot, course: _Course, shed: Shed) -> _Course:
-    """Only under a standing limit. An event that is too deep would first get deeper still."""
-    goal, before = course.plan, course.carried.steadied
-    if not (course.wanted and all(each.limit.moving for each in course.wanted)):
-        return course._replace(carried=course.carried._replace(steadied=None))
-    steadied = steadied_servers(view, goal, np.zeros_like(view.run) if before is None else before)
+def _with_swings_held(given: PlanInput, course: _Course, shed: Shed, ending: bool) -> _Course:
+    """An event has no climb until it ends, and one that is too deep would first get deeper."""
+    view, goal, before = given.view, course.plan, course.carried.steadied
+    nowhere, moving = np.zeros_like(before), all(each.limit.moving for each in course.wanted)
+    until = course.carried.steadied_until
+    if ending or given.ramp_is_full or not before.any():
+        until = view.now + IDLE_S
+    if ending:
+        # Until then they fall only as fast as other jobs take up their watts.
+        is_due = max(x.end for x in given.limits) < view.now + view.ratings.cap_check_s
+        steadied, falls = before, before & is_due
+    elif moving and view.now < until:
+        may_fall = nowhere | (bool(course.wanted) and given.ramp_is_full)
+        steadied = steadied_servers(view, goal, before, may_fall)
+        falls = steadied & ~before
+    else:
+        steadied = falls = nowhere
     if steadied.any():
-        goal = replace(goal, cap_w=steadied_caps_w(view, goal, steadied))
-        shed.take(goal, view.units.tally(steadied if before is None else steadied & ~before) > 0)
-    return course._replace(plan=goal, carried=course.carried._replace(steadied=steadied))
+        goal = replace(goal, cap_w=steadied_caps_w(view, goal.cap_w, steadied))
+        shed.take(goal, view.units.tally(falls & (view.cap_w > goal.cap_w * SLIGHTLY_OVER)) > 0)
+    carried = course.carried._replace(steadied=steadied, steadied_until=until)
+    return course._replace(plan=goal, carried=carried)
 
 
 def _far_under(view: SiteSnapshot, course: _Course, shed: Shed) -> Mask:
@@ -231,7 +280,7 @@ def _next_w(given: PlanInput, raises: Raises, levels: Levels) -> float:
 
 def _holding(view: SiteSnapshot, goal: Plan, shed: Shed) -> Mask:
     taken = (view.run & ~shed.run) | (shed.cap_w < np.minimum(view.cap_w, view.free_high_w))
-    return view.inventory.scopes.any_by_hall(goal.priced | taken)
+    return view.inventory.scopes.halls_with(goal.priced | taken)
 
 
 def _without(raises: Raises, view: SiteSnapshot, falls: Falls, backstops: Backstops) -> Raises:

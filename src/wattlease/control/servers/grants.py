@@ -6,7 +6,8 @@ from functools import cached_property
 import numpy as np
 from msgspec.structs import replace
 
-from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints
+from wattlease.control.arrays import LONG_AGO, NEVER, Floats, Ints, Mask
+from wattlease.control.servers import paths
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.pushers import Pushers
 from wattlease.control.servers.release_spread import release_spread_s
@@ -181,16 +182,9 @@ class Grants:
     def chase(self, now: LeaseTime) -> None:
         """Ask again where an answer is overdue, and bring in second relays."""
         self._lost |= [link.boot != 0 and not self.up(link, now) for link in self.links]
-        stalled = np.array([link.behind_since + self._patience_s < now for link in self.links])
-        owing = np.flatnonzero((self._server_table.owed_since <= now) & ~self._backed)
-        owing = owing[~self._server_table.acknowledged(owing)]
-        stranded = stalled[self._pushers.relay[owing]]
-        late = now - self._server_table.owed_since[owing] > self._timing.reach_s / 2
-        if late.sum() > max(self._most_backed, self._inventory.count / 2):
-            late[:] = False  # That is an overload, which twice the pushes would feed.
-        newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
-        self._backed[newly] = True
-        backers = _distinct(self._pushers.other(newly))
+        stalled = [link.behind_since + self._patience_s < now for link in self.links]
+        [owing] = ((self._server_table.owed_since <= now) & ~self._backed).nonzero()
+        backers = self._back_up(owing, np.array(stalled), now) if len(owing) else set()
         for index, link in enumerate(self.links):
             if index in backers:
                 self._renumber(link, now)
@@ -199,6 +193,17 @@ class Grants:
                 stalled[index] or not self.up(link, now)
             ):
                 self._grant(index, now)
+
+    def _back_up(self, owing: Ints, stalled: Mask, now: LeaseTime) -> set[int]:
+        """Give the overdue among these servers their second relays, and name those."""
+        owing = owing[~self._server_table.acknowledged(owing)]
+        stranded = stalled[self._pushers.relay[owing]]
+        late = now - self._server_table.owed_since[owing] > self._timing.reach_s / 2
+        if late.sum() > max(self._most_backed, self._inventory.count / 2):
+            late[:] = False  # That is an overload, which twice the pushes would feed.
+        newly = np.append(owing[stranded], owing[late & ~stranded])[: self._most_backed]
+        self._backed[newly] = True
+        return _distinct(self._pushers.other(newly))
 
     def _introduce(self, index: int, now: LeaseTime) -> None:
         link = self.links[index]
@@ -226,15 +231,15 @@ class Grants:
             quoted_at = link.stamp + link.offset_s
             # A relay that hears us and is not heard must not renew leases unseen.
             end = min(self._vouched_at(), link.heard_at) + timing.lease_s * (1 - timing.drift)
-            table = self._table(index, quoted_at) if link.behind_since <= now else None
-            grant = Grant(
-                grant.term, link.boot, link.stamp, end - quoted_at, link.table_number, table, tasks
-            )
+            terms = link.boot, link.stamp, end - quoted_at, link.table_number
+            grant = Grant(grant.term, *terms, tasks=tasks)
+            if link.behind_since <= now:
+                self._add_table(grant, index, quoted_at)
         grant.format, grant.history = self._server_table.format, self._server_table.history
         grant.committed, grant.release_s = self._committed(), self._release_s
         self._send(link.name, grant)
 
-    def _table(self, index: int, quoted_at: LeaseTime) -> bytes:
+    def _add_table(self, grant: Grant, index: int, quoted_at: LeaseTime) -> None:
         server_table, servers = self._server_table, self._inventory.served[index]
         table = np.empty(len(servers), ORDER)
         table["sequence"] = server_table.sequence[servers]
@@ -245,5 +250,5 @@ class Grants:
         pusher = self._pushers.relay[servers]
         mine = self._backed[servers] | (pusher == index) | self._lost[pusher]
         table["push"] = mine & (server_table.owed_since[servers] < NEVER)
-        graces = server_table.graces
-        return table.tobytes() + graces.packed(servers) if graces else table.tobytes()
+        grant.table, grant.path_number = table.tobytes(), server_table.path_number
+        grant.paths = paths.packed(server_table.graces, server_table.falls, servers, quoted_at)
