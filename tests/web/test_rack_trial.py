@@ -1,13 +1,15 @@
-"""An event on one rack of a real local cluster, from the commands and from the page."""
+"""An event on one rack or one feed of a real local cluster, from the commands and from the page."""
 
 import json
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.web.test_live import quick_scenario, visit_a_follower, wait_for, wait_until
 from wattlease.cli.main import app
 from wattlease_lab.backends.local.sandbox import Sandbox
+from wattlease_lab.scenario.schema import ScenarioFeed
 
 SHED = 0.06
 """Of the rack's baseline. Its jobs swing by 3%, so only shedding brings it this low."""
@@ -64,3 +66,38 @@ def test_a_rack_is_offered_by_the_commands_and_tried_from_the_page(page, tmp_pat
         assert page.evaluate("document.documentElement.scrollWidth") <= 360
         assert f"in rack {rack.name}" in run("event", "list")
         assert box.client.cancel_event("trial").request.rack == rack.name
+
+
+@pytest.mark.full
+def test_a_feed_is_offered_by_the_commands_and_limited_from_the_page(page, tmp_path):
+    scenario = quick_scenario()
+    feeds = ScenarioFeed((0,)), ScenarioFeed(tuple(range(1, scenario.site.halls)))
+    with Sandbox(replace(scenario, feeds=feeds), tmp_path / "logs") as box:
+        profile = str(box.cluster.folders.credentials.profile_file("operator"))
+
+        def run(*words):
+            result = CliRunner().invoke(app, [*words, "--config", profile])
+            assert result.exit_code == 0, result.output
+            return result.stdout
+
+        assert "in feed-1:" in run("offer", "--scope", "feed-1")
+        assert "feed feed-1" in run("status")
+        run("limit", "book", "--scope", "feed-0", "--floor", "1MW", "--within", "20s")
+        assert "feed-0" in run("limit", "list")
+        limit_kw = round((1 - SHED) * 1e3 * box.client.offer(scope="feed-1").baseline_mw, 1)
+
+        visit_a_follower(page, box)
+        wait_for(page, "#scopes", "Feed feed-1: ")
+        page.select_option("#scope", "feed-1")
+        wait_for(page, "#offer-scope", "for feed feed-1")
+        page.select_option("#submit [name=hall]", "feed-1")
+        page.select_option("#submit [name=kind]", "limit_mw")
+        for field, value in {"mw": f"{limit_kw} kW", "within": "15", "name": "sale"}.items():
+            page.fill(f"#submit [name={field}]", value)
+        page.click("#preview")
+        assert "For feed feed-1" in wait_for(page, "#submit-outcome", "Would be accepted")
+        page.click("#send")
+        wait_for(page, "#detail", "Feed feed-1 draws")
+        wait_for(page, "#scopes", "target")
+        assert "in feed-1" in run("event", "list")
+        assert box.client.cancel_event("sale").request.scope == "feed-1"
