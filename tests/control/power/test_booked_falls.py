@@ -113,3 +113,19 @@ def test_a_ride_through_ends_early_enough_for_a_glide():
     seconds = live.cluster.samples[-1].t_s - live.cluster.samples[0].t_s
     each_minute = round(60 * len(live.cluster.samples) / seconds)
     assert np.max(power_mw[:-each_minute] - power_mw[each_minute:]) < 0.04
+
+
+@pytest.mark.parametrize("back_for_s", [1, 3])
+def test_a_leader_that_has_yet_to_hear_its_servers_takes_no_floor_out_of_their_paths(back_for_s):
+    live = LiveSite(20)
+    event = live.event("e", 10, 20, notice_s=45, drop_mw=0.07)
+    live.wait(2)
+    kill(everything(live))
+    live.wait(3)
+    for processes, wait_s in (live.cluster.controllers, 8), (live.cluster.relays, back_for_s):
+        for each in processes:
+            each.revive()
+        live.wait(wait_s)
+    kill(everything(live))
+    live.wait(65)
+    assert live.window_mw(event.due, event.end).max() < event.target_mw

@@ -88,7 +88,7 @@ class BookedFalls:
             x.due < now + NEAR_S for x in booked
         )
         terms = [(x.key, x.revision, x.target_w) for x in booked]
-        basis = view.units, near and self.server_table.table_number
+        basis = view.units, near and self.server_table.table_number, _never_heard(view).sum()
         waits_s = (SOONEST_S, CHANGING_S) if near else (CHANGING_S, STEADY_S)
         least_s = inventory.count * (NEAR_S_PER_SERVER if near else FAR_S_PER_SERVER)
         wait_s = max(waits_s[basis == self._made_for[1]], least_s)
@@ -113,6 +113,8 @@ def falls_for(booked: list[Limit], view: SiteSnapshot) -> FallTimes:
     from_caps, graces = cache(ladder.from_caps), view.envelope.server_table.graces
     paced = ramp_limit.has_minute_limit(view.inventory.site)
     flights = leaderless.flights(booked, view) if paced else {}
+    # These have no rungs yet, and their first leases replace the floors that they were given.
+    unranked = _never_heard(view) & view.has_job & (view.inventory.throttle_left < 1)
     for limit in booked:
         at, rung = _last_moment(limit, from_caps, view)
         inside = view.inventory.within(limit.scope) & (ladder.rungs[:, 1] != SPARED)
@@ -121,11 +123,17 @@ def falls_for(booked: list[Limit], view: SiteSnapshot) -> FallTimes:
             capped, early_s = _what_lapses_leave(limit, ladder, view, graces, sooner_s)
         else:
             capped, early_s = inside, np.where(np.arange(RUNGS + 1) <= rung, 0.0, -NEVER)
+            np.minimum(falls.floor_at, at, out=falls.floor_at, where=inside & unranked & (rung > 0))
         early_s[0] = -NEVER
         np.minimum(falls.cap_at, at, out=falls.cap_at, where=inside & capped)
         floor_at = at - early_s[ladder.rungs[:, 0]]
         np.minimum(falls.floor_at, floor_at, out=falls.floor_at, where=inside)
     return falls
+
+
+def _never_heard(view: SiteSnapshot) -> Mask:
+    never: Mask = view.envelope.standing.heard == LONG_AGO
+    return never
 
 
 def _last_moment(
