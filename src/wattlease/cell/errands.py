@@ -33,7 +33,7 @@ class ErrandDesk:
         self._leader, self._proposals, self._now = leader, proposals, leader.server_table.since
         ledger, site, clock = leader.ledger, leader.inventory.site, leader.clock
         office = Office(
-            # Only requests about members and tokens need more than a seat, and those stay at the root.
+            # Only requests about members and tokens need more, and those stay at the root.
             cast(Node, seat),
             ledger.state,
             site.timing,

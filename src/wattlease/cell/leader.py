@@ -14,7 +14,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.budgets import Ask, Budget, Held, Quote, Version
+from wattlease.model.budgets import Ask, Budget, Held, Quote, Share, Version
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -41,7 +41,7 @@ class CellLeader(Leader):
         self._asks: list[Ask] = []
         self.quotes: dict[int, Quote] = {}
         self._asked_term = 0
-        self._first = first
+        self.seat, self._first = seat, first
         super().__init__(seat, allocations, history, clock, rng, gated, stopwatch, now)
         self.supplier = Supplier(self, self._shares)
 
@@ -55,6 +55,10 @@ class CellLeader(Leader):
     def _awaiting(self) -> ShareKeeper:
         self.keeper = ShareKeeper(self.inventory, self._shares, self.agendas)
         return self.keeper
+
+    @property
+    def shares(self) -> dict[str, Share]:
+        return self._shares.shares
 
     @property
     def held(self) -> dict[str, Held]:

@@ -77,7 +77,7 @@ class Supplier:
         if admission is None:
             return Quote(load, offered, offered)
         lowest = admission.lowest_floor()
-        return Quote(load, offered, self._terms(lowest, lowest.power_w, view))
+        return Quote(load, offered, self.terms(lowest, lowest.power_w, view))
 
     def seconds(self, from_s: int) -> list[CellSecond]:
         history = self._leader.history
@@ -130,9 +130,9 @@ class Supplier:
         slack_w = float(admissions[0].slack_w)
         floor_w = load.peak_w - offer.drop_w - slack_w
         slack_w -= OFFER_SLACK * (load.peak_w - load.baseline_w)
-        return self._terms(offer.floor, floor_w, view, slack_w, offer.limited_by), admissions[-1]
+        return self.terms(offer.floor, floor_w, view, slack_w, offer.limited_by), admissions[-1]
 
-    def _terms(
+    def terms(
         self, its: Floor, floor_w: float, view: SiteSnapshot, slack_w: float = 0.0, why: str = ""
     ) -> Terms:
         losses_w = its.losses_w.astype(float)

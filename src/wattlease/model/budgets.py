@@ -60,7 +60,7 @@ class Ask(Struct, frozen=True, array_like=True):
 
 
 class Errand(Struct, frozen=True, array_like=True):
-    """A client's request about one of the cell's jobs or servers. The root has checked its token."""
+    """A request about one of the cell's jobs or servers. The root has checked its token."""
 
     number: int
     request: Request

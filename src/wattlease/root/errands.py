@@ -72,7 +72,7 @@ class Errands:
         give: Callable[[CellContact, api.Request, Reply], None],
         reply: Reply,
     ) -> None:
-        """One cell after another, since where a page begins depends on what the earlier ones have."""
+        """One cell after another, since where a page begins depends on the earlier ones."""
         if not cells:
             reply(encode(page))
             return

@@ -24,8 +24,7 @@ def copies(cluster: SimCluster, clients: Clients) -> list[int]:
 def _logged_checkpoints(cluster: SimCluster) -> Counter[int]:
     """By job: the number of the newest that any controller has seen committed."""
     newest = Counter[int]()
-    for controller in cluster.controllers:
-        jobs = controller.core.ledger.state.jobs if controller.alive else {}
+    for jobs in (state.jobs for state in cluster.job_states()):
         newest |= Counter({n: job.checkpoint.number for n, job in jobs.items() if job.checkpoint})
     return newest
 

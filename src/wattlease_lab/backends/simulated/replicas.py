@@ -33,11 +33,12 @@ class SimReplicas(Generic[Process]):
     """The controllers of one log, their network, and the history that their clients write."""
 
     controllers: list[Process]
+    log_oracle_type = LogOracle
 
     def __init__(self, world: World, site: Site) -> None:
         self.world, self.site = world, site
         self.network = Network(world)
-        self.log_oracle = LogOracle(site)
+        self.log_oracle = self.log_oracle_type(site)
         self.history: list[Line] = []
 
     def leader(self) -> Process | None:

@@ -1,0 +1,1 @@
+"""A site of several cells, in the simulator."""

@@ -1,0 +1,41 @@
+"""One simulated run on a site of several cells. The checks of its record are those of any other."""
+
+from collections import Counter
+
+from wattlease_lab.backends.simulated.cells.cluster import CellCluster
+from wattlease_lab.backends.simulated.parts import Parts
+from wattlease_lab.backends.simulated.plan import CellFault, SimPlan
+from wattlease_lab.backends.simulated.run import Run
+from wattlease_lab.scenario.cells import CellGenesis
+
+
+class CellRun(Run):
+    cluster_type = CellCluster
+    cluster: CellCluster
+
+    def _make_cluster(self, plan: SimPlan, parts: Parts) -> CellCluster:
+        genesis = CellGenesis(plan.scenario, plan.cells, plan.teams)
+        return self.cluster_type(self.world, genesis, parts, plan.standard != "drill")
+
+    def _watch_the_leader(self) -> None:
+        for fault in self._plan.cell_faults:
+            self.world.at(fault.at_s, self._strike, fault)
+
+    def _strike(self, fault: CellFault) -> None:
+        cluster, world = self.cluster, self.world
+        cell = cluster.genesis.cells[fault.cell]
+        appointed = cluster.in_office(cell.name)
+        names = list(cell.planners) if fault.whole or appointed is None else [appointed.name]
+        if fault.kind != "deaf":
+            self._faults.strike(fault.kind, "controller", names, fault.for_s)
+            return
+        # It goes on hearing its relays and granting to them, and believes that it still plans.
+        links = Counter((root.name, name) for root in cluster.controllers for name in names)
+        links += Counter((name, root) for root, name in links)
+        cluster.network.blocked += links
+
+        def mend() -> None:
+            cluster.network.blocked -= links
+
+        world.note("fault", "cut off from the root", planners=names)
+        world.after(fault.for_s, mend)
