@@ -14,7 +14,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.budgets import Ask, Budget, Held, Quote, Share, Version
+from wattlease.model.budgets import LEAST_RAMP, Ask, Budget, Held, Quote, Share, Version
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -40,7 +40,7 @@ class CellLeader(Leader):
         """Of those that have been."""
         self._asks: list[Ask] = []
         self.quotes: dict[int, Quote] = {}
-        self._asked_term = 0
+        self._asked_term, self._ramp = 0, first.ramp
         self.seat, self._first = seat, first
         super().__init__(seat, allocations, history, clock, rng, gated, stopwatch, now)
         self.supplier = Supplier(self, self._shares)
@@ -69,8 +69,12 @@ class CellLeader(Leader):
         return LONG_AGO if self._has_errands else super().wake_at
 
     @property
+    def _has_looked(self) -> bool:
+        return self.ready and self.latest is not None
+
+    @property
     def _has_errands(self) -> bool:
-        return self.ready and bool(self._asks or self._can_take)
+        return self._has_looked and bool(self._asks or self._can_take)
 
     @property
     def _can_take(self) -> bool:
@@ -91,16 +95,19 @@ class CellLeader(Leader):
             self._waiting = budget
         if not budget.appointed:
             return
+        self._ramp = budget.ramp
+        self._follow_ramp(now)
         if budget.term != self._asked_term:
             self._asked_term, self.quotes = budget.term, {}
         asked = {ask.number for ask in budget.asks}
         self.quotes = {number: quote for number, quote in self.quotes.items() if number in asked}
         self._asks = [ask for ask in budget.asks if ask.number not in self.quotes]
-        if self.ready and self._can_take:
+        if self._has_looked and self._can_take:
             self._take(now)
 
     def tick(self, now: LeaseTime) -> None:
-        if self.ready and self._can_take:
+        self._follow_ramp(now)
+        if self._has_looked and self._can_take:
             self._take(now)
         elif now >= super().wake_at:
             super().tick(now)
@@ -110,8 +117,12 @@ class CellLeader(Leader):
             self.keeper.has_news |= not self._asks
 
     def supply_between_rounds(self, now: LeaseTime) -> None:
-        if self.ready and not self.keeper.accepting:
+        if self._has_looked and not self.keeper.accepting:
             self.supplier.renew(now)
+
+    def _follow_ramp(self, now: LeaseTime) -> None:
+        """Saves and restores need no raise, so they too must stop using a loan that has run out."""
+        self.ramp.book.scale_to(self._ramp if self._has_quorum(now) else LEAST_RAMP)
 
     def _take(self, now: LeaseTime) -> None:
         budget, self._waiting = self._waiting, None

@@ -22,10 +22,12 @@ from wattlease.model.budgets import (
     Hints,
     Load,
     Quote,
+    RampNeeds,
     Supply,
     Terms,
     Window,
 )
+from wattlease.model.lever import SLOPE_S
 from wattlease.model.seconds import SAMPLE_S
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.splitting.cover import Thresholds
@@ -157,6 +159,19 @@ class Supplier:
             bool(leader.history.held.any()),
             int(leader.server_table.readings["lapses"].sum()),
             _free_servers(view),
+            self._ramp_needs(view),
+        )
+
+    def _ramp_needs(self, view: SiteSnapshot) -> RampNeeds:
+        desk, book = self._leader.ramp, self._leader.ramp.book
+        waits = book.has_waits(view.now)
+        busy = waits or desk.waiting or self._leader.history.held.any()
+        lag_s = max(view.inventory.lags_s, default=0.0)
+        return RampNeeds(
+            NEVER if busy else book.standing_limit_w,
+            book.standing_limit_w * bool(book.standing.overdue_w),
+            float(desk.waiting_w.sum()) * waits,
+            max(view.ratings.cap_settle_s, view.ratings.pause_settle_s + lag_s + SLOPE_S),
         )
 
 

@@ -18,6 +18,8 @@ REPORT_S = 0.1
 """How often a cell with no news reports, and so has its budget renewed."""
 EARLY_NEWS_S = 0.005
 """News waits this long after the last report, so that a burst of it makes one message."""
+LEAST_RAMP = 0.5
+"""Of a cell's usual part of the ramp limit. It never lends the rest."""
 Version = tuple[int, int]
 """The root's term, and a count within it."""
 Stage = Literal["asked", "booked", "confirmed"]
@@ -102,6 +104,8 @@ class Budget(Struct, array_like=True, tag=True):
     """None if the process has quoted this version."""
     threshold_w: float | None = None
     """While bookings are open: the loss over which each cell covers its servers in full."""
+    ramp: float = LEAST_RAMP
+    """The multiple of its usual part of the ramp limit that it may use."""
     asks: list[Ask] = []
     errands: list[Errand] = []
     supply_number: int = 0
@@ -159,6 +163,17 @@ class HallSupply(Struct, frozen=True, array_like=True):
     servers: ServerCounts
 
 
+class RampNeeds(Struct, frozen=True, array_like=True):
+    needed_w: float
+    """What it cannot lend of a second: for its swings, and for any rises that it expects."""
+    owed_w: float
+    """What it cannot give back of a loan, until jobs have returned from their saves."""
+    backlog_w: float
+    """The rises that wait for the ramp."""
+    settle_s: float
+    """The longest that one takes to land."""
+
+
 class Supply(Struct, frozen=True, array_like=True):
     """What a cell has and could give. It is a hint, and never a promise."""
 
@@ -173,6 +188,7 @@ class Supply(Struct, frozen=True, array_like=True):
     lapses: int
     free: dict[str, int]
     """By server type: the largest gang for which a hall has free servers."""
+    ramp: RampNeeds
     hints: Hints | None = None
     """None if the root has the newest."""
 

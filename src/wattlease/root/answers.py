@@ -109,7 +109,7 @@ class Answers:
             reply(encode(views.Amendment(False, refusal[0] / 1e6, refusal[1], view)))
         elif pending and pending.deal.event.revision and is_repeat(request, pending.deal.event):
             pending.replies = [*pending.replies[-MOST_WAITING_CLIENTS:], reply]
-        elif pending:
+        elif pending or self._promises.is_moving(request.id):
             raise ProblemError("unavailable", f"event {request.id!r} is being decided")
         elif old is None:
             raise ProblemError("not_found", f"there is no event {request.id!r}")

@@ -173,7 +173,7 @@ class Cells:
         if report.boot == record.boot and cell.name not in self._appointing:
             quorum_at = self._node.quorum_sent_at
             budget.quorum_age_s = max(process.heard_at - quorum_at, 0.0)
-            budget.appointed, budget.version = True, cell.version
+            budget.appointed, budget.version, budget.ramp = True, cell.version, cell.ramp
             if report.version != (term, cell.version):
                 budget.shares = list(cell.shares.values())
             budget.threshold_w, budget.asks = self.threshold_w, list(cell.asks.values())

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from wattlease.model.api import Problem, Reply
 from wattlease.model.budgets import (
+    LEAST_RAMP,
     Ask,
     CellReport,
     CellSecond,
@@ -47,6 +48,7 @@ class CellContact:
         self.asks: dict[int, Ask] = {}
         self.errands: dict[int, tuple[Errand, Reply, LeaseTime]] = {}
         """Each with whom to answer, and until when."""
+        self.ramp = LEAST_RAMP
         self.is_owed_news = False
         self._answered, self._held = 0, dict[str, Held]()
         self.quotes: dict[int, Quote] = {}

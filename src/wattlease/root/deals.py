@@ -21,6 +21,7 @@ from wattlease.root.floors import SiteFloor
 from wattlease.root.inquiries import Inquiry, Quotes, is_booking, unproved_w
 from wattlease.root.ledger import Split, Stake
 from wattlease.root.promises import Promises, share_id, window_of
+from wattlease.splitting.market import ROUNDING
 
 LONGEST_WAIT_S = 2.0
 """For quotes and for gates. It allows for a cell's failover."""
@@ -167,8 +168,14 @@ class Deal:
 
 
 def eased(old: Split, event: EventRecord) -> Split:
-    """The same split for a target that is no lower. The next repricing shares the rest out."""
-    return replace(old, revision=event.revision, target_w=event.owed_w)
+    """For a target that is no lower. Each cell gets back the same part of what it was giving."""
+    given_w = {name: max(x.baseline_w - x.level_w, 1.0) for name, x in old.stakes.items()}
+    back = (event.owed_w - old.target_w) * (1 - ROUNDING) / sum(given_w.values())
+    stakes = {
+        name: Stake(x.baseline_w, x.firm_w + back * given_w[name], x.level_w + back * given_w[name])
+        for name, x in old.stakes.items()
+    }
+    return replace(old, revision=event.revision, target_w=event.owed_w, stakes=stakes)
 
 
 def _as_firm(split: Split) -> Split:

@@ -13,6 +13,7 @@ from wattlease.root.cells import Cells
 from wattlease.root.ledger import CellLogged, RootChange, RootLedger, SplitSet
 from wattlease.root.offers import Offers
 from wattlease.root.promises import Promises
+from wattlease.root.ramp import RampLeases
 from wattlease.root.recorder import Recorder, first_wanted_s
 
 TICK_S = 0.05
@@ -37,6 +38,7 @@ class RootLeader:
         self.answers = Answers(self.cells, self.promises, tenure.append)
         self.offers = Offers(self.cells, self.answers)
         self._recorder = Recorder(self.cells, self.answers, tenure.append)
+        self._ramp = RampLeases(self.cells, now)
         self.wake_at = self._tended_at = now
         self.ready = False
 
@@ -48,7 +50,8 @@ class RootLeader:
         if now >= self._tended_at:
             self._tended_at = now + TICK_S
             cells.tick(now)
-            self.promises.tick(now)
+            self._ramp.tick(now)
+            self.promises.tick(self.answers.is_deciding, now)
             if not self.answers.busy:
                 self._recorder.tick(now)
         cells.flush(now)

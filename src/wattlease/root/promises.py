@@ -1,6 +1,6 @@
 """The logged events as divisions: one for each target that an event's window has yet to hold."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from wattlease.ledger.records import EventRecord
@@ -42,9 +42,9 @@ class Promises:
         for name in self._ledger.open_events:
             self.changed(name, now)
 
-    def of(self, event: str, target_w: float) -> Division | None:
-        divisions = self._divisions.get(event, {}).values()
-        return next((each for each in divisions if each.split.target_w == target_w), None)
+    def is_moving(self, event: str) -> bool:
+        """Whether new levels are on their way into the log."""
+        return any(each.is_logging for each in self._divisions.get(event, {}).values())
 
     def at_risk(self) -> list[str]:
         return [event for event, division in self._near if division.is_short]
@@ -74,7 +74,8 @@ class Promises:
         pinned_w = (x.threshold_w for x in splits if not x.confirmed and x.threshold_w is not None)
         self._cells.pin_threshold(next(pinned_w, None))
 
-    def tick(self, now: LeaseTime) -> None:
+    def tick(self, is_amending: Callable[[str], bool], now: LeaseTime) -> None:
+        """An amendment starts from the logged levels, so those stand while it is decided."""
         calendar_s = self._cells.clock.seconds(now)
         for name in {x for x, it in self._near if it.window.end_s + LINGER_S < calendar_s}:
             self.changed(name, now)
@@ -84,10 +85,11 @@ class Promises:
             self._near = [its for its in every if its[1].window.due_s < self._near_until_s]
         for name, division in self._near:
             if calendar_s < division.window.end_s:
-                self._keep(name, division, now)
+                division.follow(now)
+                if not is_amending(name):
+                    self._move(name, division, now)
 
-    def _keep(self, name: str, division: Division, now: LeaseTime) -> None:
-        division.follow(now)
+    def _move(self, name: str, division: Division, now: LeaseTime) -> None:
         if split := division.next_split(now):
             done = partial(setattr, division, "is_logging", False)
             division.is_logging = self._append(SplitSet(name, split), "", done)

@@ -59,9 +59,12 @@ class _Page:
     """The part of the book for one of the site's limits, such as 1 MW in any second."""
 
     def __init__(self, window: RampWindow, site: Site, now: LeaseTime) -> None:
-        self.span_s, self.limit_w = window
-        self.usable_w = self.limit_w - unseen_caps.slack_w(site, self.limit_w)
+        self.span_s = window.span_s
+        self.set_limit(window.limit_w, site)
         self.forecast = Forecast(self.span_s, _settling(site.ratings), now)
+
+    def set_limit(self, limit_w: float, site: Site) -> None:
+        self.limit_w, self.usable_w = limit_w, limit_w - unseen_caps.slack_w(site, limit_w)
 
     def rooms_w(self, swings: Swings) -> Floats:
         """What these leave for ordered rises: a row for each case, and a column for each swing."""
@@ -101,6 +104,7 @@ class RampBook:
         self.minute = MinuteWindow(site) if ramp_limit.has_minute_limit(site) else None
         self.since, self._late_s = now, site.timing.raise_s
         self._waits: dict[Cause, _Wait] = {}
+        self._site, self._scale = site, 1.0
         self._inherit()
         # Until the site has been looked at, its swings may be of any size.
         wide_w = max(HOPELESS) * self._second.limit_w
@@ -121,6 +125,21 @@ class RampBook:
             page.forecast.settling = _settling(ratings)
         if rated_anew:
             self._inherit()
+
+    def scale_to(self, scale: float) -> None:
+        """For a cell, whose root lends it more of the site's limit, or borrows some of its own."""
+        if scale != self._scale:
+            self._scale = scale
+            for page, window in zip(self._pages, ramp_limit.windows(self._site), strict=True):
+                page.set_limit(scale * window.limit_w, self._site)
+            self._rooms_w = [page.rooms_w(self.standing.swings) for page in self._pages]
+
+    @property
+    def standing_limit_w(self) -> float:
+        """The least limit that has room for the standing claims, and for the least pace."""
+        swings, overdue_w = self.standing
+        slack_w = self._second.limit_w - self._second.usable_w
+        return float(swings.wildest_w + overdue_w + slack_w) / (1 - LEAST)
 
     def lets_go(self, servers: list[int]) -> bool:
         """Whether there is room for the fall of an instance that can wait to leave its servers."""
@@ -230,7 +249,7 @@ class RampBook:
         for page in self._pages:
             spans_s = page.span_s + (self._late_s + page.span_s / SLOTS) * ~_IS_USUAL
             paces.append(float((page.rooms_w(swings) / spans_s).min()))
-        return SUSTAINED * min(paces)
+        return SUSTAINED * min(paces) / max(self._scale, 1.0)  # A loan may be taken back.
 
     def most_ordered_w(self, now: LeaseTime) -> float:
         """The most that the granted claims can have added, in the second until now."""
@@ -249,6 +268,7 @@ class RampBook:
             # A start with nothing to read is no rise. Even a raise of no watts may free a swing.
             return int(sums_w.searchsorted(0, side="right")) * (claims.cause != Cause.RAISE)
         count = self._in_whole_gangs(claims, self._fitting(claims, booked=True))
+        may_go_alone &= self._scale >= 1
         alone = may_go_alone and self.is_clear(now) and not self._overdue_w(claims)
         return max(count, min(len(claims), int(alone)))
 
