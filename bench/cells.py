@@ -85,6 +85,8 @@ class Rig:
         self.steps_s = defaultdict(lambda: defaultdict(list))
         """By phase, and then by process."""
         self.ordered_s, self._began = {}, 0.0
+        self.least_grant_s = float("inf")
+        """The least time that any relay's grant had left."""
         site = replace(genesis.site, controllers=genesis.site.controllers[:1])
         state = genesis.seed(lambda *copy: Shard(*SHARD, copy[-1]), DAY)
         disk, self._host = raft.genesis([raft.Member(ROOT, "")], encode(state)), Host(self, ROOT)
@@ -151,6 +153,8 @@ class Rig:
         while agents.answers:
             self._step(name, self.cores[name].receive, *agents.answers.pop(0))
         for relay in (x for x in agents.relays if x.digest_at <= self.now):
+            if self.phase != "start":
+                self.least_grant_s = min(self.least_grant_s, relay.granted_until - self.now)
             self._step(name, self.cores[name].receive, relay.name, relay.digest(self.now))
 
     def _deliver(self):
@@ -198,7 +202,6 @@ def measure(scenario, cell_servers):
     request = api.SubmitEvent(api.EventRequest("e", 1, 12, drop_mw=drop_w / 1e6))
     event, answer_s = rig.ask("answer", request, views.EventView)
     rig.run("hold", 3)
-    lapses = rig.status().lapses
     rig.root.node.stand_again(rig.now)
     rig.run("new root", 1)
     del rig.cores[rig.planner_of(rig.cells[0])]
@@ -206,13 +209,16 @@ def measure(scenario, cell_servers):
         agents.lapse()
     rig.run("new planner", 1.5)
     rig.run("later", 3)
-    relays = [relay for agents in rig.agents.values() for relay in agents.relays]
-    leased = min(relay.granted_until for relay in relays) > rig.now + 3
+    timing = rig.root.site.timing
+    leased = rig.least_grant_s > timing.spread_s + timing.renew_s
+    status = rig.status()
     kept = event.result == "accepted" and rig.power_w() <= (baseline_w - drop_w) * 1.03
-    return kept and leased and rig.status().lapses == lapses, {
+    return kept and leased, {
         "cells": (len(rig.cells), ""),
         "jobs": (rig.jobs, ""),
         **{f"offer in {x.deadline_s:g} s": (x.firm_mw, "MW") for x in offer.firm[:4]},
+        "work that is lost in the event": (1 - status.work_share, "%"),
+        "drop, of what was asked": ((baseline_w - rig.power_w()) / drop_w, "%"),
         "the root's CPU for an answer": (rig.of_the_root("answer"), "ms"),
         "the root's longest step in it": (rig.of_the_root("answer", max), "ms"),
         "the slowest cell, from its share to its orders": (max(rig.ordered_s.values()), "ms"),
@@ -226,6 +232,7 @@ def measure(scenario, cell_servers):
         "the root's longest step in the event": (rig.of_the_root("hold", max), "ms"),
         "the slowest cell's CPU at rest": (max(rig.of_cells("idle")) / 3, "cores"),
         "the slowest cell's CPU in the event": (max(rig.of_cells("hold")) / 3, "cores"),
+        "the least that a relay's grant had left": (rig.least_grant_s, "s", min),
         "a new root's longest step": (rig.of_the_root("new root", max), "ms"),
         "a new planner's longest step": (max(rig.of_cells("new planner", max)), "ms"),
     }

@@ -8,7 +8,7 @@ from wattlease.control.memory import Memory
 from wattlease.control.power.commitments import Commitments
 from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger.state import Ledger
-from wattlease.model.budgets import Share, Window
+from wattlease.model.budgets import Share, ShareSpan
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -43,7 +43,7 @@ class ShareCommitments(Commitments):
             del self._aimed_by[name]
             self.changed(name, now)
 
-    def limit_of(self, name: str, window: Window, target_w: float, baseline_w: float) -> Limit:
+    def limit_of(self, name: str, window: ShareSpan, target_w: float, baseline_w: float) -> Limit:
         offset_s = self.clock.seconds(0)
         return Limit(
             name,

@@ -21,7 +21,7 @@ from wattlease.control.servers.inventory import Inventory
 from wattlease.ledger import entries
 from wattlease.ledger.records import State
 from wattlease.ledger.state import Ledger, decode
-from wattlease.model.budgets import EARLY_NEWS_S, REPORT_S, Budget, CellReport, LogPart
+from wattlease.model.budgets import EARLY_NEWS_S, REPORT_S, CellBudget, CellReport, LogPart
 from wattlease.model.cells import Cell
 from wattlease.model.copies import Fetched, Synced
 from wattlease.model.leases import Digest
@@ -32,7 +32,7 @@ from wattlease.replication.clock import CalendarClock
 from wattlease.replication.failures import LEADER_FAILED
 from wattlease.replication.proposals import Proposals
 
-ToCell = Budget | RecentPower | Digest | Synced | Fetched
+ToCell = CellBudget | RecentPower | Digest | Synced | Fetched
 CALENDAR_SAMPLES = 16
 """A report's trip makes the root's calendar seem ahead, so the least of so many counts."""
 
@@ -51,7 +51,7 @@ class CellCore:
         self._offsets_s: deque[float] = deque(maxlen=CALENDAR_SAMPLES)
         self._boot = rng.getrandbits(62) | 1
         self._root: str | None = None
-        self._newest = Budget(0)
+        self._newest = CellBudget(0)
         self._allocations = Allocations(self.inventory, Ledger(State()))
         self._applied: int | None = None
         self._office: tuple[CellSeat, Proposals[entries.Change]] | None = None
@@ -77,7 +77,7 @@ class CellCore:
 
     def receive(self, sender: str, message: ToCell, now: LeaseTime) -> None:
         match message:
-            case Budget():
+            case CellBudget():
                 self._hear_root(sender, message, now)
             case RecentPower():
                 if not self.leader:
@@ -90,12 +90,12 @@ class CellCore:
     def link_closed(self, peer: str, now: LeaseTime) -> None:
         self._lead(lambda leader: leader.link_closed(peer), now)
 
-    def _hear_root(self, sender: str, budget: Budget, now: LeaseTime) -> None:
+    def _hear_root(self, sender: str, budget: CellBudget, now: LeaseTime) -> None:
         newest = self._newest
         if budget.term < newest.term:
             return
         if budget.term > newest.term:
-            self._root, self._newest = sender, Budget(budget.term)
+            self._root, self._newest = sender, CellBudget(budget.term)
         if budget.boot != self._boot:
             self._hurry(now if not budget.boot else NEVER)
             return
@@ -115,12 +115,12 @@ class CellCore:
         elif budget.appointed and budget.boot == self._boot and self._applied == budget.logged:
             self._take_office(budget, now)
 
-    def _take(self, budget: Budget, now: LeaseTime, leader: CellLeader) -> None:
+    def _take(self, budget: CellBudget, now: LeaseTime, leader: CellLeader) -> None:
         leader.hear(budget, now)
         if self._errands and budget.appointed:
             self._errands.hear(budget, now)
 
-    def _follow_calendar(self, budget: Budget) -> None:
+    def _follow_calendar(self, budget: CellBudget) -> None:
         self._offsets_s.append(budget.calendar_s - budget.stamp)
         at_zero = datetime.fromtimestamp(min(self._offsets_s) + budget.stamp, UTC)
         self._clock.adjust(at_zero, (), budget.stamp)
@@ -150,7 +150,7 @@ class CellCore:
 
             self._lead(applied, now)
 
-    def _take_office(self, budget: Budget, now: LeaseTime) -> None:
+    def _take_office(self, budget: CellBudget, now: LeaseTime) -> None:
         host, site, state = self._host, self.inventory.site, self.ledger.state
         seat = CellSeat(self._name, budget.epoch, budget.logged, site.timing.drift)
         seat.renew(budget)
@@ -168,7 +168,7 @@ class CellCore:
     def _stand_down(self, now: LeaseTime) -> None:
         """An epoch is for one boot, so that no leader is ever made twice in it."""
         self.leader = self._office = self._errands = None
-        self._boot, self._newest = self._rng.getrandbits(62) | 1, Budget(self._newest.term)
+        self._boot, self._newest = self._rng.getrandbits(62) | 1, CellBudget(self._newest.term)
         self._host.log("standing by")
         self._hurry(now)
 
@@ -190,7 +190,7 @@ class CellCore:
             self._host.log(LEADER_FAILED, error=format_exc())
             self._stand_down(now)
             return
-        if leader.keeper.has_news or seat.last_index > self._reported_index:
+        if leader.gate.has_news or seat.last_index > self._reported_index:
             self._hurry(now)
 
     def _carry_out(
@@ -223,7 +223,7 @@ class CellCore:
         report = CellReport(self._cell.name, self._boot, now, 0, self._applied)
         if (leader := self.leader) and self._office:
             seat, told = self._office[0], self._newest
-            self._reported_index, leader.keeper.has_news = seat.last_index, False
+            self._reported_index, leader.gate.has_news = seat.last_index, False
             report.epoch, report.log = seat.term, seat.unlogged()
             report.version, report.held = leader.version, leader.held
             if told.boot and self._errands:

@@ -13,7 +13,7 @@ from wattlease.control.requests.proposed_site import SiteReader
 from wattlease.control.shares.era_watch import EraWatch
 from wattlease.ledger import entries
 from wattlease.model.api import Caller, Outcome
-from wattlease.model.budgets import Budget
+from wattlease.model.budgets import CellBudget
 from wattlease.model.calls import Call
 from wattlease.model.timing import LeaseTime
 from wattlease.raft import Node
@@ -51,7 +51,7 @@ class ErrandDesk:
         self._taken: dict[tuple[int, int], Outcome | None] = {}
         """By the root's term and the errand's number, for as long as the root repeats it."""
 
-    def hear(self, budget: Budget, now: LeaseTime) -> None:
+    def hear(self, budget: CellBudget, now: LeaseTime) -> None:
         """An errand that must wait is left for a later budget, which has it again."""
         self._now, listed = now, {(budget.term, each.number): each for each in budget.errands}
         self._taken = {key: outcome for key, outcome in self._taken.items() if key in listed}
@@ -68,7 +68,7 @@ class ErrandDesk:
 
     def _answer(self, key: tuple[int, int], outcome: Outcome) -> None:
         if key in self._taken:
-            self._taken[key], self._leader.keeper.has_news = outcome, True
+            self._taken[key], self._leader.gate.has_news = outcome, True
 
     def _append(
         self,

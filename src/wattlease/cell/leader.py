@@ -5,7 +5,7 @@ from functools import partial
 from random import Random
 
 from wattlease.cell.commitments import ShareCommitments
-from wattlease.cell.keeper import ShareKeeper
+from wattlease.cell.gate import ShareGate
 from wattlease.cell.seat import CellSeat
 from wattlease.cell.supply import Supplier
 from wattlease.control.bounds.cover import SharedCover
@@ -14,7 +14,15 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.budgets import LEAST_RAMP, Ask, Budget, Held, Quote, Share, Version
+from wattlease.model.budgets import (
+    LEAST_RAMP,
+    Ask,
+    CellBudget,
+    CellQuote,
+    Share,
+    ShareHeld,
+    Version,
+)
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.clock import CalendarClock
 
@@ -32,14 +40,14 @@ class CellLeader(Leader):
         gated: Callable[[], bool],
         stopwatch: Callable[[], Lap],
         now: LeaseTime,
-        first: Budget,
+        first: CellBudget,
     ) -> None:
-        self._waiting: Budget | None = first
+        self._waiting: CellBudget | None = first
         """The newest shares, until they have been taken."""
         self.version: Version = 0, 0
         """Of those that have been."""
         self._asks: list[Ask] = []
-        self.quotes: dict[int, Quote] = {}
+        self.quotes: dict[int, CellQuote] = {}
         self._asked_term, self._ramp = 0, first.ramp
         self.seat, self._first = seat, first
         super().__init__(seat, allocations, history, clock, rng, gated, stopwatch, now)
@@ -52,17 +60,17 @@ class CellLeader(Leader):
         self._share_cover(self._first)
         return self._shares
 
-    def _awaiting(self) -> ShareKeeper:
-        self.keeper = ShareKeeper(self.inventory, self._shares, self.agendas)
-        return self.keeper
+    def _awaiting(self) -> ShareGate:
+        self.gate = ShareGate(self.inventory, self._shares, self.agendas)
+        return self.gate
 
     @property
     def shares(self) -> dict[str, Share]:
         return self._shares.shares
 
     @property
-    def held(self) -> dict[str, Held]:
-        return self.keeper.held
+    def held(self) -> dict[str, ShareHeld]:
+        return self.gate.held
 
     @property
     def wake_at(self) -> LeaseTime:
@@ -86,9 +94,9 @@ class CellLeader(Leader):
 
     def may_raise(self, now: LeaseTime) -> bool:
         """The root counts on what has been confirmed of a share, until it has logged its level."""
-        return super().may_raise(now) and not (self.keeper.accepting or self._waiting)
+        return super().may_raise(now) and not (self.gate.accepting or self._waiting)
 
-    def hear(self, budget: Budget, now: LeaseTime) -> None:
+    def hear(self, budget: CellBudget, now: LeaseTime) -> None:
         waiting = self._waiting
         newest = (waiting.term, waiting.version) if waiting else self.version
         if budget.shares is not None and (budget.term, budget.version) > newest:
@@ -114,10 +122,10 @@ class CellLeader(Leader):
         elif self._has_errands:
             ask = self._asks.pop(0)
             self.quotes[ask.number] = self.supplier.quote(ask.window, now)
-            self.keeper.has_news |= not self._asks
+            self.gate.has_news |= not self._asks
 
     def supply_between_rounds(self, now: LeaseTime) -> None:
-        if self._has_looked and not self.keeper.accepting:
+        if self._has_looked and not self.gate.accepting:
             self.supplier.renew(now)
 
     def _follow_ramp(self, now: LeaseTime) -> None:
@@ -130,15 +138,15 @@ class CellLeader(Leader):
             return
         self.version = budget.term, budget.version
         self._share_cover(budget)
-        if self.keeper.is_news(budget.shares):
+        if self.gate.is_news(budget.shares):
             self._answer(partial(self._judge, budget), now)
 
-    def _judge(self, budget: Budget, snapshot: SiteSnapshot) -> None:
-        self.keeper.take(budget.shares or [], snapshot)
+    def _judge(self, budget: CellBudget, snapshot: SiteSnapshot) -> None:
+        self.gate.take(budget.shares or [], snapshot)
         self.events.time_shedding(snapshot)
-        self.keeper.settle(snapshot)
+        self.gate.settle(snapshot)
 
-    def _share_cover(self, budget: Budget) -> None:
+    def _share_cover(self, budget: CellBudget) -> None:
         site, threshold_w = self.inventory.site, budget.threshold_w
         servers = site.fault_budget_share * self.inventory.count
         self._shares.cover = None if threshold_w is None else SharedCover(threshold_w, servers)

@@ -3,7 +3,7 @@
 from collections import deque
 
 from wattlease import raft
-from wattlease.model.budgets import Budget, LogPart
+from wattlease.model.budgets import CellBudget, LogPart
 from wattlease.model.timing import LONG_AGO, LeaseTime
 
 BATCH_BYTES = 256 << 10
@@ -27,7 +27,7 @@ class CellSeat:
     def last_index(self) -> int:
         return self.stored_index + len(self._unlogged)
 
-    def renew(self, budget: Budget) -> None:
+    def renew(self, budget: CellBudget) -> None:
         """The quoted report left before it arrived, so this is no later than the true time."""
         vouched_at = budget.stamp - budget.quorum_age_s * (1 + self._drift)
         self.quorum_sent_at = max(self.quorum_sent_at, vouched_at)

@@ -17,15 +17,15 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.views import ServerViews
 from wattlease.control.shares.outlook import PRICES, TYPICAL_DEADLINE_S, TYPICAL_HOLD_S
 from wattlease.model.budgets import (
+    CellQuote,
     CellSecond,
+    FloorTerms,
     HallSupply,
     Hints,
-    Load,
-    Quote,
     RampNeeds,
+    ScopeLoad,
+    ShareSpan,
     Supply,
-    Terms,
-    Window,
 )
 from wattlease.model.lever import SLOPE_S
 from wattlease.model.seconds import SAMPLE_S
@@ -44,7 +44,7 @@ class Supplier:
     def __init__(self, leader: Leader, commitments: ShareCommitments) -> None:
         self._leader, self._commitments = leader, commitments
         self._thresholds = Thresholds(leader.inventory.site)
-        self._floors: dict[float, Terms] = {}
+        self._floors: dict[float, FloorTerms] = {}
         self._prices: list[tuple[float, float]] = []
         self._turns = cycle([*HINTED_DEADLINES_S, None])
         self._hinted_at = self._supplied_at = LONG_AGO
@@ -71,15 +71,15 @@ class Supplier:
             return supply
         return supply.with_hints(Hints(sorted(self._floors.items()), self._prices))
 
-    def quote(self, window: Window, now: LeaseTime) -> Quote:
+    def quote(self, window: ShareSpan, now: LeaseTime) -> CellQuote:
         leader, view = self._leader, self._leader.view()
         load = self._load(view, scope := leader.inventory.scopes.named(window.hall), window.start_s)
         leader.events.hold_offer(scope, view, now)
         offered, admission = self._offered(window, load, view)
         if admission is None:
-            return Quote(load, offered, offered)
+            return CellQuote(load, offered, offered)
         lowest = admission.lowest_floor()
-        return Quote(load, offered, self.terms(lowest, lowest.power_w, view))
+        return CellQuote(load, offered, self.terms(lowest, lowest.power_w, view))
 
     def seconds(self, from_s: int) -> list[CellSecond]:
         history = self._leader.history
@@ -104,12 +104,12 @@ class Supplier:
             self._prices = planner.draw_by_price(PRICES)
             return
         at_s, due_s = view.calendar_s, view.calendar_s + deadline_s
-        window = Window(None, at_s, due_s, due_s + TYPICAL_HOLD_S, at_s, due_s)
+        window = ShareSpan(None, at_s, due_s, due_s + TYPICAL_HOLD_S, at_s, due_s)
         self._floors[deadline_s] = self._offered(window, self._load(view, WHOLE_SITE), view)[0]
 
-    def _load(self, view: SiteSnapshot, scope: int, before_s: float = NEVER) -> Load:
+    def _load(self, view: SiteSnapshot, scope: int, before_s: float = NEVER) -> ScopeLoad:
         baselines = self._leader.baselines
-        return Load(
+        return ScopeLoad(
             float(baselines.power_w(view, scope, before_s)),
             float(baselines.fallen_w(view, scope, min(before_s, view.calendar_s))),
             baselines.doubt(view, scope, before_s),
@@ -118,17 +118,17 @@ class Supplier:
         )
 
     def _offered(
-        self, window: Window, load: Load, view: SiteSnapshot
-    ) -> tuple[Terms, Admission | None]:
+        self, window: ShareSpan, load: ScopeLoad, view: SiteSnapshot
+    ) -> tuple[FloorTerms, Admission | None]:
         """An offer is a drop. Counted from the peak, it gives a floor even above today's load."""
         limit = self._commitments.limit_of("", window, 0.0, load.peak_w)
         if limit.due <= view.now:
-            return Terms(load.peak_w, limited_by="the deadline has passed"), None
+            return FloorTerms(load.peak_w, limited_by="the deadline has passed"), None
         admissions = [Admission(each, limit) for each in self._leader.agendas.for_offer(view)]
         offer = least_offer(each.offer() for each in admissions)
         if offer.floor is None or not offer.drop_w:
             able = None if offer.floor is None else admissions[-1]
-            return Terms(load.peak_w, limited_by=offer.limited_by), able
+            return FloorTerms(load.peak_w, limited_by=offer.limited_by), able
         slack_w = float(admissions[0].slack_w)
         floor_w = load.peak_w - offer.drop_w - slack_w
         slack_w -= OFFER_SLACK * (load.peak_w - load.baseline_w)
@@ -136,10 +136,10 @@ class Supplier:
 
     def terms(
         self, its: Floor, floor_w: float, view: SiteSnapshot, slack_w: float = 0.0, why: str = ""
-    ) -> Terms:
+    ) -> FloorTerms:
         losses_w = its.losses_w.astype(float)
         silent_w, excess = float(losses_w[view.silent].sum()), self._thresholds.excess(losses_w)
-        return Terms(
+        return FloorTerms(
             float(floor_w - its.cover_w), silent_w, float(its.cover_w), excess, slack_w, why
         )
 

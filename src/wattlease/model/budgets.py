@@ -26,7 +26,7 @@ Stage = Literal["asked", "booked", "confirmed"]
 """A share is `asked` until the root has logged it, and `confirmed` once it was seen to be held."""
 
 
-class Window(Struct, frozen=True, array_like=True):
+class ShareSpan(Struct, frozen=True, array_like=True):
     hall: str | None
     """None for all of the cell."""
     start_s: float
@@ -41,7 +41,7 @@ class Share(Struct, frozen=True, array_like=True):
     """One cell's part of a promise. It does not say of which kind the promise is."""
 
     id: str
-    window: Window
+    window: ShareSpan
     stage: Stage
     gated: bool
     """The gate must show that `firm_w` is within reach. Otherwise, only that it harms no other."""
@@ -58,7 +58,7 @@ class Ask(Struct, frozen=True, array_like=True):
     """For a quote. For a moment afterwards, the cell starts nothing that would void it."""
 
     number: int
-    window: Window
+    window: ShareSpan
 
 
 class Errand(Struct, frozen=True, array_like=True):
@@ -81,7 +81,7 @@ class LogPart(Struct, frozen=True, array_like=True):
     """The ledger that those earlier ones built, for a process that is too far behind."""
 
 
-class Budget(Struct, array_like=True, tag=True):
+class CellBudget(Struct, array_like=True, tag=True):
     """Root to one process of a cell. It is a lease. Boot 0 only asks for a report."""
 
     term: int
@@ -114,7 +114,7 @@ class Budget(Struct, array_like=True, tag=True):
     """The first second of the cell's power that the root lacks."""
 
 
-class Terms(Struct, frozen=True, array_like=True):
+class FloorTerms(Struct, frozen=True, array_like=True):
     """A floor, in parts that add across cells. `splitting.cover` adds them."""
 
     base_w: float
@@ -130,7 +130,7 @@ class Terms(Struct, frozen=True, array_like=True):
     limited_by: str = ""
 
 
-class Load(Struct, frozen=True, array_like=True):
+class ScopeLoad(Struct, frozen=True, array_like=True):
     """Of all of a cell, or of one hall."""
 
     baseline_w: float
@@ -141,16 +141,16 @@ class Load(Struct, frozen=True, array_like=True):
     """The seconds of which the baseline is the mean."""
 
 
-class Quote(Struct, frozen=True, array_like=True):
-    load: Load
-    offered: Terms
+class CellQuote(Struct, frozen=True, array_like=True):
+    load: ScopeLoad
+    offered: FloorTerms
     """What will still be accepted a moment from now, beside the other shares."""
-    lowest: Terms
+    lowest: FloorTerms
     """The floor for a request that is judged at this moment."""
 
 
 class Hints(Struct, frozen=True, array_like=True):
-    floors: list[tuple[float, Terms]]
+    floors: list[tuple[float, FloorTerms]]
     """By deadline, the shortest first."""
     prices: list[tuple[float, float]]
     """What the cell would draw at each log of a watt's price."""
@@ -178,7 +178,7 @@ class Supply(Struct, frozen=True, array_like=True):
     """What a cell has and could give. It is a hint, and never a promise."""
 
     number: int
-    load: Load
+    load: ScopeLoad
     halls: list[HallSupply]
     work: float
     work_share: float
@@ -196,7 +196,7 @@ class Supply(Struct, frozen=True, array_like=True):
         return structs.replace(self, hints=hints)
 
 
-class Held(Struct, frozen=True, array_like=True):
+class ShareHeld(Struct, frozen=True, array_like=True):
     """A cell's answer to one share. With no refusal, the share has passed its gate."""
 
     level_w: float = NEVER
@@ -228,10 +228,10 @@ class CellReport(Struct, array_like=True, tag=True):
     """The entries that it wants logged."""
     version: Version = 0, 0
     """Of the shares to which `held` answers."""
-    held: dict[str, Held] = {}
+    held: dict[str, ShareHeld] = {}
     term: int = 0
     """Of the root to whose budget the rest answers."""
-    quotes: dict[int, Quote] = {}
+    quotes: dict[int, CellQuote] = {}
     answers: dict[int, bytes | Problem] = {}
     supply: Supply | None = None
     seconds: list[CellSecond] = []

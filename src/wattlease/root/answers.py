@@ -13,12 +13,12 @@ from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import MAX_LIVE_EVENTS, ProblemError, Reply
-from wattlease.model.budgets import Load
+from wattlease.model.budgets import ScopeLoad
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.entries import AppendCall
 from wattlease.replication.handler import encode
 from wattlease.root.cells import Cells
-from wattlease.root.deals import Deal, Refusal, eased
+from wattlease.root.deals import CellDeal, NoDeal, eased
 from wattlease.root.inquiries import unproved_w
 from wattlease.root.ledger import RootChange, Split, SplitSet
 from wattlease.root.promises import Promises
@@ -29,11 +29,11 @@ MOST_WAITING_CLIENTS = 100
 
 @dataclass
 class _Pending:
-    deal: Deal
+    deal: CellDeal
     actor: str
     replies: list[Reply]
     attempt: str = ""
-    outcome: Split | Refusal | None = None
+    outcome: Split | NoDeal | None = None
     is_logging: bool = False
 
 
@@ -41,7 +41,7 @@ def event_view(event: EventRecord, at: datetime, listed: bool = False) -> views.
     return event_view_at(event, at, event.start <= at or event.confirmed, listed)
 
 
-class Answers:
+class RootAnswers:
     def __init__(self, cells: Cells, promises: Promises, append: AppendCall[RootChange]) -> None:
         self._cells, self._promises, self._append = cells, promises, append
         self._ledger, self._clock = cells.ledger, cells.clock
@@ -61,7 +61,7 @@ class Answers:
 
     def draft(
         self, request: api.EventRequest, actor: str, now: LeaseTime, sent: datetime | None = None
-    ) -> tuple[EventRecord, Callable[[Load], None]]:
+    ) -> tuple[EventRecord, Callable[[ScopeLoad], None]]:
         """The event that a request asks for, and how to give it its baseline and its target."""
         self._cells.of(request.hall)
         calendar = self._clock.calendar(now)
@@ -90,7 +90,7 @@ class Answers:
         if len(self._ledger.open_events) + len(self._pending) >= MAX_LIVE_EVENTS:
             raise ProblemError("over_limit", f"{MAX_LIVE_EVENTS} events are already booked")
         self._require_room()
-        deal = Deal(*self.draft(request, actor, now, sent), self._cells, self._promises, now)
+        deal = CellDeal(*self.draft(request, actor, now, sent), self._cells, self._promises, now)
         deal.begin(now)
         self._pending[request.id] = _Pending(deal, actor, [reply])
 
@@ -119,7 +119,7 @@ class Answers:
             self._require_room()
             event = amended(old, request, actor, calendar, self.live_events(), sent)
             check_times(event, calendar, now - self._cells.since, late=event.due != old.due)
-            deal = Deal(event, None, self._cells, self._promises, now)
+            deal = CellDeal(event, None, self._cells, self._promises, now)
             pending = _Pending(deal, actor, [reply], request.attempt)
             pending.outcome = self._begin_amending(old, deal, now)
             self._pending[request.id] = pending
@@ -140,7 +140,7 @@ class Answers:
         if len(self._pending) >= MOST_UNDER_WAY:
             raise ProblemError("unavailable", f"{MOST_UNDER_WAY} events are being shed for")
 
-    def _measure(self, event: EventRecord, load: Load) -> None:
+    def _measure(self, event: EventRecord, load: ScopeLoad) -> None:
         request = event.request
         event.baseline_w, event.fallen_w = (request.baseline_mw or 0) * 1e6 or load.baseline_w, 0.0
         if request.baseline_mw:
@@ -153,7 +153,7 @@ class Answers:
         others = [each for each in self.live_events() if each is not event]
         OtherProgrammes(request, others).stack(event)
 
-    def _begin_amending(self, old: EventRecord, deal: Deal, now: LeaseTime) -> Split | None:
+    def _begin_amending(self, old: EventRecord, deal: CellDeal, now: LeaseTime) -> Split | None:
         """Terms that ask for nothing more need no cell's word."""
         event = deal.event
         if asks_more(old, event):
@@ -167,11 +167,11 @@ class Answers:
         deal.carry_on(split, now)
         return None
 
-    def _log(self, name: str, pending: _Pending, outcome: Split | Refusal, now: LeaseTime) -> None:
+    def _log(self, name: str, pending: _Pending, outcome: Split | NoDeal, now: LeaseTime) -> None:
         event, logged = pending.deal.event, self._ledger.state.events.get(name)
         if logged and self._clock.calendar(now) >= logged.end:
-            outcome = Refusal(0.0, OVER_MEANWHILE)
-        if isinstance(outcome, Refusal):
+            outcome = NoDeal(0.0, OVER_MEANWHILE)
+        if isinstance(outcome, NoDeal):
             event.target_w, (event.feasible_w, event.reason) = None, outcome
             pending.deal.withdraw()
         elif not event.revision:

@@ -5,12 +5,12 @@ from functools import partial
 from itertools import count
 
 from wattlease.model.api import ProblemError
-from wattlease.model.budgets import REPORT_S, Budget, CellReport, LogPart
+from wattlease.model.budgets import REPORT_S, CellBudget, CellReport, LogPart
 from wattlease.model.cells import Cell, CellSize
 from wattlease.model.site import Site
 from wattlease.model.timing import LONG_AGO, LeaseTime
 from wattlease.replication.handler import Tenure
-from wattlease.root.contact import CellContact, Process
+from wattlease.root.contact import CellContact, PlannerBoot
 from wattlease.root.ledger import CellAppointed, CellLogged, RootChange, RootLedger
 from wattlease.splitting.cover import Thresholds
 
@@ -32,7 +32,7 @@ class Cells:
     ) -> None:
         self.site, self.ledger, self.clock, self.since = site, ledger, tenure.clock, now
         self._node, self._append = tenure.node, tenure.append
-        self._send: Callable[[str, Budget], None] = tenure.host.send
+        self._send: Callable[[str, CellBudget], None] = tenure.host.send
         self._log = tenure.host.log
         self.named: Mapping[str, CellContact] = {
             its[0].name: CellContact(*its, seconds_from_s) for its in cells
@@ -73,7 +73,7 @@ class Cells:
         if cell is None or sender not in cell.cell.planners:
             return False
         self._note_stalls(now)
-        process = cell.processes.setdefault(report.boot, Process(sender, report, now, now))
+        process = cell.processes.setdefault(report.boot, PlannerBoot(sender, report, now, now))
         if report.stamp < process.report.stamp:
             return False
         process.report, process.heard_at = report, now
@@ -110,7 +110,7 @@ class Cells:
     def logged(self, name: str) -> None:
         self.named[name].is_owed_news = True
 
-    def _in_office(self, cell: CellContact) -> Process | None:
+    def _in_office(self, cell: CellContact) -> PlannerBoot | None:
         return cell.processes.get(self.ledger.state.cells[cell.name].boot)
 
     def _be_patient(self, name: str, until: LeaseTime) -> None:
@@ -129,7 +129,7 @@ class Cells:
         heard = {x.name for x in cell.processes.values() if now < x.heard_at + 2 * REPORT_S}
         for name in cell.cell.planners:
             if name not in heard:
-                self._send(name, Budget(self._node.term))
+                self._send(name, CellBudget(self._node.term))
 
     def _appoint(self, cell: CellContact, now: LeaseTime) -> None:
         """The one that has stood by for longest has the most of the cell's recent power."""
@@ -161,10 +161,10 @@ class Cells:
         if new and self._append(CellLogged(name, epoch, LogPart(after, new)), "", lambda: None):
             self._proposed[name] += len(new)
 
-    def _send_budget(self, cell: CellContact, process: Process, now: LeaseTime) -> None:
+    def _send_budget(self, cell: CellContact, process: PlannerBoot, now: LeaseTime) -> None:
         report, term = process.report, self._node.term
         record = self.ledger.state.cells[cell.name]
-        budget = Budget(term, report.boot, next(self.numbers), report.stamp)
+        budget = CellBudget(term, report.boot, next(self.numbers), report.stamp)
         budget.calendar_s = self.clock.seconds(process.heard_at)
         budget.epoch, budget.logged = record.epoch, record.logged
         if report.applied != record.logged:
@@ -182,7 +182,7 @@ class Cells:
             cell.is_owed_news = False
         self._send(process.name, budget)
 
-    def _log_for(self, name: str, process: Process, now: LeaseTime) -> LogPart | None:
+    def _log_for(self, name: str, process: PlannerBoot, now: LeaseTime) -> LogPart | None:
         ledger = self.ledger.cells[name]
         if part := ledger.after(process.report.applied):
             return part

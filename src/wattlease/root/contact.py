@@ -7,15 +7,15 @@ from wattlease.model.api import Problem, Reply
 from wattlease.model.budgets import (
     LEAST_RAMP,
     Ask,
+    CellQuote,
     CellReport,
     CellSecond,
     Errand,
-    Held,
+    FloorTerms,
     Hints,
-    Quote,
     Share,
+    ShareHeld,
     Supply,
-    Terms,
 )
 from wattlease.model.cells import Cell, CellSize
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
@@ -24,7 +24,7 @@ KEPT_SECONDS = 900
 
 
 @dataclass
-class Process:
+class PlannerBoot:
     """One boot of one of a cell's planners."""
 
     name: str
@@ -39,7 +39,7 @@ class CellContact:
     def __init__(self, cell: Cell, size: CellSize, seconds_from_s: int) -> None:
         self.cell, self.name = cell, cell.name
         self.servers, self.peak_w, self.most_in_a_hall = size
-        self.processes: dict[int, Process] = {}
+        self.processes: dict[int, PlannerBoot] = {}
         self.heard_at = LONG_AGO
         """From the process that is appointed, while it was in office."""
         self.shares: dict[str, Share] = {}
@@ -50,8 +50,8 @@ class CellContact:
         """Each with whom to answer, and until when."""
         self.ramp = LEAST_RAMP
         self.is_owed_news = False
-        self._answered, self._held = 0, dict[str, Held]()
-        self.quotes: dict[int, Quote] = {}
+        self._answered, self._held = 0, dict[str, ShareHeld]()
+        self.quotes: dict[int, CellQuote] = {}
         self.supply: Supply | None = None
         self.supplied_at, self.supply_number = LONG_AGO, 0
         self.hints = Hints([], [])
@@ -72,11 +72,11 @@ class CellContact:
         self.version, self.is_owed_news = self.version + 1, True
         return self.version
 
-    def held(self, name: str) -> Held | None:
+    def held(self, name: str) -> ShareHeld | None:
         """Its answer to the share as that now stands."""
         return self._held.get(name) if self._answered >= self._changed_in[name] else None
 
-    def hinted(self, left_s: float) -> Terms | None:
+    def hinted(self, left_s: float) -> FloorTerms | None:
         """The floor for the longest deadline that is no longer than this."""
         return next((x for within_s, x in reversed(self.hints.floors) if within_s <= left_s), None)
 

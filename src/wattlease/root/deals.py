@@ -12,14 +12,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from wattlease.ledger.records import EventRecord
-from wattlease.model.budgets import Load
+from wattlease.model.budgets import ScopeLoad
 from wattlease.model.spoken import spoken, watts
 from wattlease.model.timing import LeaseTime
 from wattlease.root.cells import Cells
 from wattlease.root.division import ANSWER_S, Division
 from wattlease.root.floors import SiteFloor
-from wattlease.root.inquiries import Inquiry, Quotes, is_booking, unproved_w
-from wattlease.root.ledger import Split, Stake
+from wattlease.root.inquiries import CellQuotes, Inquiry, is_booking, unproved_w
+from wattlease.root.ledger import CellStake, Split
 from wattlease.root.promises import Promises, share_id, window_of
 from wattlease.splitting.market import ROUNDING
 
@@ -31,16 +31,16 @@ HINTS_STAND_S = 0.1
 MOST_TRIES = 3
 
 
-class Refusal(NamedTuple):
+class NoDeal(NamedTuple):
     feasible_w: float
     reason: str
 
 
-class Deal:
+class CellDeal:
     def __init__(
         self,
         event: EventRecord,
-        measure: Callable[[Load], None] | None,
+        measure: Callable[[ScopeLoad], None] | None,
         site: Cells,
         promises: Promises,
         now: LeaseTime,
@@ -63,7 +63,7 @@ class Deal:
         if (left_s := self._left_s(now)) <= 0 or self._is_booking or self._window.hall is not None:
             self._inquire(now)
         else:
-            hinted = Quotes.hinted(self._site, self._window, left_s + HINTS_STAND_S, now)
+            hinted = CellQuotes.hinted(self._site, self._window, left_s + HINTS_STAND_S, now)
             self._draft(hinted.load)
             floor = hinted.offered()
             has_room = floor.power_w + floor.slack_w <= self.event.owed_w
@@ -75,7 +75,7 @@ class Deal:
         self._needs_confirming, self._tries = False, MOST_TRIES
         self._give(eased(old, self.event), False, None, now)
 
-    def advance(self, now: LeaseTime) -> Split | Refusal | None:
+    def advance(self, now: LeaseTime) -> Split | NoDeal | None:
         """None while it goes on."""
         if self._inquiry:
             quotes = self._inquiry.quotes(now)
@@ -85,7 +85,7 @@ class Deal:
         if self._needs_confirming:
             division.follow(now)
             if self._left_s(now) < 0:
-                return Refusal(0.0, "too few servers confirmed their orders in time")
+                return NoDeal(0.0, "too few servers confirmed their orders in time")
         if not (objection := division.refusal):
             if self._needs_confirming and division.is_held:
                 return _as_firm(division.held_split())
@@ -111,7 +111,7 @@ class Deal:
         is_short = division.is_short and now > self._asked_at + RECHECK_S
         return "too few servers have confirmed their orders" * is_short
 
-    def _draft(self, load: Load) -> None:
+    def _draft(self, load: ScopeLoad) -> None:
         if self._measure:
             self._measure(load)
 
@@ -120,12 +120,12 @@ class Deal:
         wait_s = min(max(self._left_s(now) / 4, ANSWER_S), LONGEST_WAIT_S)
         self._inquiry = Inquiry(self._site, self._window, wait_s, now)
 
-    def _weigh(self, quotes: Quotes, now: LeaseTime) -> Refusal | None:
+    def _weigh(self, quotes: CellQuotes, now: LeaseTime) -> NoDeal | None:
         self._inquiry = None
         if self._division is None:
             self._draft(quotes.load)
         if (left_s := self._left_s(now)) <= 0 and self._needs_confirming:
-            return Refusal(0.0, f"the deadline passed {-left_s:.1f} s ago")
+            return NoDeal(0.0, f"the deadline passed {-left_s:.1f} s ago")
         offered = quotes.offered()
         # A gate that has refused may have done so for another promise's sake, as offers know.
         floors = (offered,) if self._objection and self._is_booking else (offered, quotes.lowest())
@@ -133,13 +133,13 @@ class Deal:
             return None
         return self._refusal(quotes, left_s)
 
-    def _ask(self, quotes: Quotes, floor: SiteFloor, now: LeaseTime) -> bool:
+    def _ask(self, quotes: CellQuotes, floor: SiteFloor, now: LeaseTime) -> bool:
         cells, target_w = self._site.of(self._window.hall), self.event.owed_w
         divide = floor.firm_w if self._is_booking else floor.levels_w
         if (levels_w := divide(target_w, [cell.peak_w for cell in cells])) is None:
             return False
         stakes = {
-            cell.name: Stake(quote.load.baseline_w - quote.load.fallen_w, level_w, level_w)
+            cell.name: CellStake(quote.load.baseline_w - quote.load.fallen_w, level_w, level_w)
             for cell, quote, level_w in zip(cells, quotes.each, levels_w, strict=True)
         }
         threshold_w = floor.threshold_w if self._is_booking else None
@@ -155,16 +155,16 @@ class Deal:
         self._promises.pin_threshold()
         self._tries, self._asked_at = self._tries + 1, now
 
-    def _refusal(self, quotes: Quotes, left_s: float) -> Refusal:
+    def _refusal(self, quotes: CellQuotes, left_s: float) -> NoDeal:
         event = self.event
         load_w = event.baseline_w - (event.fallen_w or 0.0) - event.stacked_w
         drop_w, floor = quotes.offer(load_w)
         if load_w - drop_w <= event.owed_w and self._objection:
-            return Refusal(0.0, self._objection)
+            return NoDeal(0.0, self._objection)
         firm = f"power is firm down to {watts(load_w - drop_w)}" if drop_w else "no drop is firm"
         doubt = quotes.load.doubt.objection(event.baseline_w) if unproved_w(quotes.load) else None
         why = "; ".join(filter(None, (floor.limited_by, doubt)))
-        return Refusal(drop_w, f"within {spoken(left_s)} {firm}: {why}")
+        return NoDeal(drop_w, f"within {spoken(left_s)} {firm}: {why}")
 
 
 def eased(old: Split, event: EventRecord) -> Split:
@@ -172,7 +172,9 @@ def eased(old: Split, event: EventRecord) -> Split:
     given_w = {name: max(x.baseline_w - x.level_w, 1.0) for name, x in old.stakes.items()}
     back = (event.owed_w - old.target_w) * (1 - ROUNDING) / sum(given_w.values())
     stakes = {
-        name: Stake(x.baseline_w, x.firm_w + back * given_w[name], x.level_w + back * given_w[name])
+        name: CellStake(
+            x.baseline_w, x.firm_w + back * given_w[name], x.level_w + back * given_w[name]
+        )
         for name, x in old.stakes.items()
     }
     return replace(old, revision=event.revision, target_w=event.owed_w, stakes=stakes)

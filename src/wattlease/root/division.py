@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from wattlease.ledger.arithmetic import Floats
-from wattlease.model.budgets import Share, Stage, Terms, Window
+from wattlease.model.budgets import FloorTerms, Share, ShareSpan, Stage
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.root.cells import Cells
 from wattlease.root.floors import market
-from wattlease.root.ledger import Split, Stake
+from wattlease.root.ledger import CellStake, Split
 
 Mask = NDArray[np.bool_]
 ANSWER_S = 0.15
@@ -36,7 +36,7 @@ class Division:
     """Its arrays have an element for each cell in the target's scope."""
 
     def __init__(
-        self, name: str, window: Window, split: Split, site: Cells, now: LeaseTime
+        self, name: str, window: ShareSpan, split: Split, site: Cells, now: LeaseTime
     ) -> None:
         """It sends nothing until it has been told to `ask`, or that it is `logged`."""
         self.name, self.window, self.split, self._site = name, window, split, site
@@ -52,17 +52,17 @@ class Division:
         self._ordered_at = np.full(len(self._cells), now)
         self._over_since = np.full(len(self._cells), NEVER)
         """When it first said that it had confirmed less than its level."""
-        self._terms: Sequence[Terms] = ()
+        self._terms: Sequence[FloorTerms] = ()
         self._logged_at, self._repriced_at, self._repaired_at = LONG_AGO, now, LONG_AGO
         self.is_logging = False
         self.is_short = False
         """Some cells are stuck, and the others lack what would make up for them."""
 
-    def ask(self, gated: bool, terms: Sequence[Terms], now: LeaseTime) -> None:
+    def ask(self, gated: bool, terms: Sequence[FloorTerms], now: LeaseTime) -> None:
         self._gated, self._terms = gated, terms
         self._order(now)
 
-    def logged(self, window: Window, split: Split, now: LeaseTime) -> None:
+    def logged(self, window: ShareSpan, split: Split, now: LeaseTime) -> None:
         if split is not self.split or self._stage == "asked":
             self._allowed_w, self._logged_at = self._levels_of(split), now
         self.window, self.split, self._terms = window, split, ()
@@ -109,7 +109,7 @@ class Division:
         stakes = {}
         for cell, level_w in zip(self._cells, levels_w.tolist(), strict=True):
             stake = self.split.stakes[cell.name]
-            stakes[cell.name] = Stake(stake.baseline_w, stake.firm_w, level_w)
+            stakes[cell.name] = CellStake(stake.baseline_w, stake.firm_w, level_w)
         return replace(self.split, stakes=stakes, confirmed=True)
 
     def next_split(self, now: LeaseTime) -> Split | None:
@@ -146,7 +146,9 @@ class Division:
 
     def _reachable_w(self, fixed: Mask) -> tuple[Floats, Floats]:
         """The least and the most that each cell may be given. Its silent servers give nothing."""
-        terms = self._terms or [cell.hinted(NEVER) or Terms(cell.peak_w) for cell in self._cells]
+        terms = self._terms or [
+            cell.hinted(NEVER) or FloorTerms(cell.peak_w) for cell in self._cells
+        ]
         floors_w = np.minimum([x.base_w + x.silent_w for x in terms], self._bounds_w)
         return np.where(fixed, self._bounds_w, floors_w), np.where(
             fixed, self._bounds_w, self._tops_w

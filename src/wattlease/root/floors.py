@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
-from wattlease.model.budgets import Terms
+from wattlease.model.budgets import FloorTerms
 from wattlease.root.cells import Cells
 from wattlease.root.contact import CellContact
 from wattlease.splitting.market import Bid, SiteMarket
@@ -24,7 +24,7 @@ class SiteFloor:
     """The floor of the site or of a hall, for one window, from each cell's terms."""
 
     def __init__(
-        self, site: Cells, hall: str | None, terms: Sequence[Terms], is_booking: bool
+        self, site: Cells, hall: str | None, terms: Sequence[FloorTerms], is_booking: bool
     ) -> None:
         """Open bookings all have one threshold, since each cell guards its own term at that."""
         self.terms, self._cells = terms, site.of(hall)

@@ -8,10 +8,10 @@ from wattlease.model.cells import Cell, CellSize
 from wattlease.model.site import Site
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import Tenure
-from wattlease.root.answers import Answers
+from wattlease.root.answers import RootAnswers
 from wattlease.root.cells import Cells
 from wattlease.root.ledger import CellLogged, RootChange, RootLedger, SplitSet
-from wattlease.root.offers import Offers
+from wattlease.root.offers import RootOffers
 from wattlease.root.promises import Promises
 from wattlease.root.ramp import RampLeases
 from wattlease.root.recorder import Recorder, first_wanted_s
@@ -35,8 +35,8 @@ class RootLeader:
         from_s = first_wanted_s(ledger.open_events.values(), tenure.clock.seconds(now))
         self.cells = Cells(site, cells, ledger, tenure, from_s, now)
         self.promises = Promises(self.cells, tenure.append, now)
-        self.answers = Answers(self.cells, self.promises, tenure.append)
-        self.offers = Offers(self.cells, self.answers)
+        self.answers = RootAnswers(self.cells, self.promises, tenure.append)
+        self.offers = RootOffers(self.cells, self.answers)
         self._recorder = Recorder(self.cells, self.answers, tenure.append)
         self._ramp = RampLeases(self.cells, now)
         self.wake_at = self._tended_at = now

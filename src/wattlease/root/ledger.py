@@ -29,7 +29,7 @@ class CellRecord(Struct):
     """Of the process that plans in that epoch."""
 
 
-class Stake(Struct, frozen=True, array_like=True):
+class CellStake(Struct, frozen=True, array_like=True):
     """One cell's part of a split. `Share` explains the fields."""
 
     baseline_w: float
@@ -43,7 +43,7 @@ class Split(Struct, frozen=True):
     revision: int
     """That of the event which first had this target."""
     target_w: float
-    stakes: dict[str, Stake]
+    stakes: dict[str, CellStake]
     confirmed: bool
     """Each cell's servers have been seen to be under its level, so that outlives the cell."""
     threshold_w: float | None = None

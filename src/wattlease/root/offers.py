@@ -8,22 +8,22 @@ from wattlease.ledger.programmes import OtherProgrammes
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api, views
 from wattlease.model.api import ProblemError, Reply
-from wattlease.model.budgets import Load, Window
+from wattlease.model.budgets import ScopeLoad, ShareSpan
 from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import encode
-from wattlease.root.answers import Answers
+from wattlease.root.answers import RootAnswers
 from wattlease.root.cells import Cells
 from wattlease.root.deals import LONGEST_WAIT_S
-from wattlease.root.inquiries import Inquiry, Quotes, unproved_w
+from wattlease.root.inquiries import CellQuotes, Inquiry, unproved_w
 from wattlease.root.promises import window_of
 
 MOST_UNDER_WAY = 20
 
 
-class Offers:
-    def __init__(self, cells: Cells, answers: Answers) -> None:
+class RootOffers:
+    def __init__(self, cells: Cells, answers: RootAnswers) -> None:
         self._cells, self._answers = cells, answers
-        self._waiting: list[tuple[list[Inquiry], Callable[[list[Quotes]], object], Reply]] = []
+        self._waiting: list[tuple[list[Inquiry], Callable[[list[CellQuotes]], object], Reply]] = []
 
     @property
     def busy(self) -> bool:
@@ -32,13 +32,15 @@ class Offers:
     def offer(self, request: api.GetOffer, reply: Reply, now: LeaseTime) -> None:
         at_s, hold_s = self._cells.clock.seconds(now), views.Offer(None, 0.0, []).hold_s
         windows = [
-            Window(request.hall, at_s, at_s + each_s, at_s + each_s + hold_s, at_s, at_s + each_s)
+            ShareSpan(
+                request.hall, at_s, at_s + each_s, at_s + each_s + hold_s, at_s, at_s + each_s
+            )
             for each_s in views.OFFER_DEADLINES_S
         ]
         make = partial(self._offer, request, now)
         if request.indicative and request.hall is None:
             each = zip(windows, views.OFFER_DEADLINES_S, strict=True)
-            reply(encode(make([Quotes.hinted(self._cells, *its, now) for its in each])))
+            reply(encode(make([CellQuotes.hinted(self._cells, *its, now) for its in each])))
         else:
             self._inquire(windows, make, reply, now)
 
@@ -61,8 +63,8 @@ class Offers:
 
     def _inquire(
         self,
-        windows: list[Window],
-        make: Callable[[list[Quotes]], object],
+        windows: list[ShareSpan],
+        make: Callable[[list[CellQuotes]], object],
         reply: Reply,
         now: LeaseTime,
     ) -> None:
@@ -71,7 +73,9 @@ class Offers:
         inquiries = [Inquiry(self._cells, each, LONGEST_WAIT_S, now) for each in windows]
         self._waiting.append((inquiries, make, reply))
 
-    def _offer(self, request: api.GetOffer, now: LeaseTime, quoted: list[Quotes]) -> views.Offer:
+    def _offer(
+        self, request: api.GetOffer, now: LeaseTime, quoted: list[CellQuotes]
+    ) -> views.Offer:
         load, at = quoted[0].load, self._cells.clock.calendar(now)
         offer = views.Offer(request.hall, load.baseline_w / 1e6, [])
         offer.baseline_range_mw = views.range_mw(load.doubt.range_w(load.baseline_w))
@@ -88,7 +92,9 @@ class Offers:
         return offer
 
 
-def _preview(event: EventRecord, measure: Callable[[Load], None], quotes: Quotes) -> views.Preview:
+def _preview(
+    event: EventRecord, measure: Callable[[ScopeLoad], None], quotes: CellQuotes
+) -> views.Preview:
     """It does not yet say what the event would cost the jobs."""
     measure(quotes.load)
     drop_w, floor = quotes.offer(event.baseline_w - (event.fallen_w or 0.0) - event.stacked_w)

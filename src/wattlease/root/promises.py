@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from wattlease.ledger.records import EventRecord
-from wattlease.model.budgets import Window
+from wattlease.model.budgets import ShareSpan
 from wattlease.model.timing import NEVER, LeaseTime
 from wattlease.replication.entries import AppendCall
 from wattlease.root.cells import Cells
@@ -19,14 +19,14 @@ def share_id(event: str, revision: int) -> str:
     return f"{event}#{revision}"
 
 
-def window_of(event: EventRecord, since_s: float, until_s: float, at_once: bool) -> Window:
+def window_of(event: EventRecord, since_s: float, until_s: float, at_once: bool) -> ShareSpan:
     """One that is shed for `at_once` does not wait for its start."""
     due_s, asked = event.due.timestamp(), event.asked_at or event.start
     if since_s > due_s and event.terms:
         asked = event.terms[-1].changed_at or asked
     start_s = event.start.timestamp() if since_s <= due_s else since_s
     start_s = min(start_s, asked.timestamp()) if at_once else start_s
-    return Window(event.request.hall, start_s, since_s, until_s, asked.timestamp(), due_s)
+    return ShareSpan(event.request.hall, start_s, since_s, until_s, asked.timestamp(), due_s)
 
 
 class Promises:
@@ -94,7 +94,7 @@ class Promises:
             done = partial(setattr, division, "is_logging", False)
             division.is_logging = self._append(SplitSet(name, split), "", done)
 
-    def _owed(self, name: str, now: LeaseTime) -> Iterator[tuple[Window, Split]]:
+    def _owed(self, name: str, now: LeaseTime) -> Iterator[tuple[ShareSpan, Split]]:
         event = self._ledger.open_events.get(name)
         if event is None or event.cancelled_at:
             return

@@ -70,4 +70,5 @@ class RampLeases:
         wanted = self._usual
         if backlogs_w.any():
             wanted = kept + (1 - kept.sum()) * backlogs_w / backlogs_w.sum()
-        return np.maximum(wanted, np.minimum(owed, self._present))
+        lent_on: Floats = np.minimum(owed, self._present)
+        return np.maximum(wanted, lent_on)

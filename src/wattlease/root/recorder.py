@@ -16,7 +16,7 @@ from wattlease.model.budgets import CellSecond
 from wattlease.model.seconds import SAMPLE_S, UNWATCHED_S, SecondsRun
 from wattlease.model.timing import LONG_AGO, NEVER, LeaseTime
 from wattlease.replication.entries import AppendCall
-from wattlease.root.answers import Answers
+from wattlease.root.answers import RootAnswers
 from wattlease.root.cells import Cells
 from wattlease.root.contact import CellContact
 from wattlease.root.ledger import RootChange
@@ -47,7 +47,7 @@ def first_wanted_s(events: Iterable[EventRecord], calendar_s: float) -> int:
 
 
 class Recorder:
-    def __init__(self, cells: Cells, answers: Answers, append: AppendCall[RootChange]) -> None:
+    def __init__(self, cells: Cells, answers: RootAnswers, append: AppendCall[RootChange]) -> None:
         self._cells, self._answers, self._append = cells, answers, append
         self._logged_at: dict[str, LeaseTime] = {}
         self._logging: set[str] = set()

@@ -1,5 +1,6 @@
 """Each kind of random run, by the name of its switch."""
 
+from wattlease_lab.backends.simulated.cells.draw import draw_cells
 from wattlease_lab.backends.simulated.contract_draw import draw_contracts, draw_racks
 from wattlease_lab.backends.simulated.draw import draw_month
 from wattlease_lab.backends.simulated.fleet.draw import draw_fleet
@@ -23,5 +24,6 @@ DRAWS: dict[str, Draw] = {
     "--large": draw_large,
     "--minute-ramps": draw_minute_ramps,
     "--mixed": draw_mixed,
+    "--cells": draw_cells,
     "--fleet": draw_fleet,
 }

@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from wattlease_lab.backends.simulated.cells.run import CellRun
 from wattlease_lab.backends.simulated.extra_reads import play_twice
 from wattlease_lab.backends.simulated.fleet.plan import FleetPlan
 from wattlease_lab.backends.simulated.fleet.run import FleetRun
@@ -53,6 +54,8 @@ class Totals(Struct):
 def _play(draw: Draw, extra_reads: bool, seed: int) -> Outcome:
     if isinstance(plan := draw(seed), FleetPlan):
         return FleetRun(plan).play()
+    if plan.cells:
+        return CellRun(plan).play()
     return play_twice(plan) if extra_reads else Run(plan).play()
 
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from wattlease.control.scopes import WHOLE_SITE
-from wattlease.model.budgets import Terms
+from wattlease.model.budgets import FloorTerms
 from wattlease.root.floors import SiteFloor
 from wattlease.root.promises import share_id
 from wattlease_lab.backends.simulated.oracles import LogOracle
@@ -76,7 +76,7 @@ class CellOracle:
             agendas = [leader.agendas.current(leader.view()) for leader in leaders]
             floors = [each.floor_cache.floor(WHOLE_SITE, True, left_s) for each in agendas]
             each = zip(leaders, floors, strict=True)
-            terms: list[Terms] = [x.supplier.terms(it, it.power_w, x.view()) for x, it in each]
+            terms: list[FloorTerms] = [x.supplier.terms(it, it.power_w, x.view()) for x, it in each]
             losses_w = np.sort(np.concatenate([floor.losses_w for floor in floors]))[::-1]
             whole_w = sum(x.base_w for x in terms) + losses_w[: cluster.site.silent_budget].sum()
             summed_w = SiteFloor(root.core.leader.cells, None, terms, left_s > 1).power_w

@@ -12,14 +12,14 @@ from wattlease.control.power.agenda import Asked
 from wattlease.control.power.agendas import AgendaSource
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.budgets import Held, Share
+from wattlease.model.budgets import Share, ShareHeld
 from wattlease.model.timing import LeaseTime
 
 WORTH_TELLING = 0.002
 """Of a share's level. A smaller change in what is confirmed waits for the next report."""
 
 
-class ShareKeeper:
+class ShareGate:
     """It never accepts or refuses a promise. Only the root knows whether the sum is enough."""
 
     def __init__(
@@ -28,7 +28,7 @@ class ShareKeeper:
         self.inventory, self._commitments, self._agendas = inventory, commitments, agendas
         self._told = dict(commitments.shares)
         """The shares as the root last gave them, those that were refused included."""
-        self.held = dict.fromkeys(self._told, Held())
+        self.held = dict.fromkeys(self._told, ShareHeld())
         """For exactly those. An answer is void once its share has changed."""
         self.has_news = False
         self.accepting: set[str] = set()
@@ -50,7 +50,7 @@ class ShareKeeper:
         changed = [share for share in shares if share != was.get(share.id)]
         for share in sorted(changed, key=lambda each: each.stage == "asked"):
             refusal = self._refusal(share, was.get(share.id), snapshot)
-            self.held[share.id] = Held(refusal=refusal)
+            self.held[share.id] = ShareHeld(refusal=refusal)
             if not refusal:
                 commitments.put(share, now)
         self.has_news = True
@@ -66,7 +66,7 @@ class ShareKeeper:
     def summed(self, limit: Limit, over_w: float, now: LeaseTime) -> None:
         """Nothing is raised while a share is only asked for. Later, power may rise to its level."""
         level_w = limit.target_w + (over_w if limit.id in self.accepting else max(over_w, 0.0))
-        was_w, self.held[limit.id] = self.held[limit.id].level_w, Held(float(level_w))
+        was_w, self.held[limit.id] = self.held[limit.id].level_w, ShareHeld(float(level_w))
         crossed = (was_w <= limit.target_w) != (level_w <= limit.target_w)
         self.has_news |= crossed or abs(level_w - was_w) > WORTH_TELLING * limit.target_w
 
