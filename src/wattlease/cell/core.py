@@ -218,9 +218,16 @@ class CellCore:
     def _hurry(self, now: LeaseTime) -> None:
         self._report_at = min(self._report_at, max(now, self._reported_at + EARLY_NEWS_S))
 
+    def _has_relays(self, now: LeaseTime) -> bool:
+        if self.leader:
+            return not self.leader.cut_off(now)
+        relays = self.inventory.site.relays
+        return 2 * sum(self._host.connected(relay.name) for relay in relays) >= len(relays)
+
     def _report(self, now: LeaseTime) -> None:
         self._reported_at, self._report_at = now, now + REPORT_S
         report = CellReport(self._cell.name, self._boot, now, 0, self._applied)
+        report.has_relays = self._has_relays(now)
         if (leader := self.leader) and self._office:
             seat, told = self._office[0], self._newest
             self._reported_index, leader.gate.has_news = seat.last_index, False

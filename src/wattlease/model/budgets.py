@@ -216,7 +216,7 @@ class CellSecond(Struct, frozen=True, array_like=True):
 
 
 class CellReport(Struct, array_like=True, tag=True):
-    """A cell's process to the root. One that stands by gives only the first five fields."""
+    """A cell's process to the root. One that stands by gives only the first six fields."""
 
     cell: str
     boot: int
@@ -224,6 +224,8 @@ class CellReport(Struct, array_like=True, tag=True):
     epoch: int
     applied: int | None
     """How many entries its copy of the ledger has. None if it has no copy."""
+    has_relays: bool = True
+    """It is in touch with most of its cell's relays."""
     log: LogPart | None = None
     """The entries that it wants logged."""
     version: Version = 0, 0

@@ -79,7 +79,9 @@ class Cells:
         process.report, process.heard_at = report, now
         record, is_news = self.ledger.state.cells[cell.name], False
         if report.boot == record.boot:
-            self._be_patient(cell.name, now + self._lost_s)
+            # If no standby reaches the relays either, another epoch would only cost time.
+            if report.has_relays or not any(x.report.has_relays for x in self._able(cell, now)):
+                self._be_patient(cell.name, now + self._lost_s)
             if report.epoch == record.epoch and cell.name not in self._appointing:
                 is_news = cell.hear(report, self._node.term, now)
                 self._log_entries(cell.name, report.epoch, report.log)
@@ -131,16 +133,20 @@ class Cells:
             if name not in heard:
                 self._send(name, CellBudget(self._node.term))
 
-    def _appoint(self, cell: CellContact, now: LeaseTime) -> None:
-        """The one that has stood by for longest has the most of the cell's recent power."""
-        record = self.ledger.state.cells[cell.name]
-        able = [
+    def _able(self, cell: CellContact, now: LeaseTime) -> list[PlannerBoot]:
+        """The processes that stand by, and have a copy of the ledger."""
+        return [
             process
             for boot, process in cell.processes.items()
-            if boot != record.boot and process.report.applied is not None
-            if now < process.heard_at + 2 * REPORT_S and not process.report.epoch
+            if boot != self.ledger.state.cells[cell.name].boot and not process.report.epoch
+            if now < process.heard_at + 2 * REPORT_S and process.report.applied is not None
         ]
-        if chosen := min(able, key=lambda process: process.first_heard_at, default=None):
+
+    def _appoint(self, cell: CellContact, now: LeaseTime) -> None:
+        """The one that has stood by for longest has the most of the cell's recent power."""
+        record, able = self.ledger.state.cells[cell.name], self._able(cell, now)
+        if able:
+            chosen = min(able, key=lambda x: (not x.report.has_relays, x.first_heard_at))
             appointed = CellAppointed(cell.name, record.epoch + 1, chosen.report.boot)
             if self._append(appointed, "", partial(self._appointed, cell, chosen.name)):
                 self._appointing.add(cell.name)

@@ -47,6 +47,13 @@ def test_a_planner_that_is_lost_as_the_request_comes_breaks_nothing(kind):
     assert outcome.verdicts == ["kept"]
 
 
+def test_a_planner_that_has_lost_its_relays_makes_way_before_any_lease_ends():
+    plan = plan_of((drop(1),), cell_faults=(CellFault("deaf", 1, 7, 12, from_relays=True),))
+    outcome = (run := CellRun(plan)).play()
+    assert not outcome.violations and run.cluster.in_office("cell-1").core.leader.term == 2
+    assert not run.cluster.in_office("cell-1").core.leader.server_table.readings["lapses"].any()
+
+
 def test_the_others_give_the_share_of_a_cell_that_is_lost_beforehand():
     play(plan_of((drop(1, 0.05),), cell_faults=(CellFault("kill", 0, 4.9, 25, whole=True),)))
 

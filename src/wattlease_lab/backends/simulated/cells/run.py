@@ -29,13 +29,14 @@ class CellRun(Run):
         if fault.kind != "deaf":
             self._faults.strike(fault.kind, "controller", names, fault.for_s)
             return
-        # It goes on hearing its relays and granting to them, and believes that it still plans.
-        links = Counter((root.name, name) for root in cluster.controllers for name in names)
-        links += Counter((name, root) for root, name in links)
+        # It goes on hearing all the others, and believes that it still plans.
+        peers = cluster.relays if fault.from_relays else cluster.controllers
+        links = Counter((peer.name, name) for peer in peers for name in names)
+        links += Counter((name, peer) for peer, name in links)
         cluster.network.blocked += links
 
         def mend() -> None:
             cluster.network.blocked -= links
 
-        world.note("fault", "cut off from the root", planners=names)
+        world.note("fault", "deaf", planners=names, from_relays=fault.from_relays)
         world.after(fault.for_s, mend)
