@@ -54,7 +54,9 @@ class FakePlanner:
             quote = budgets.CellQuote(load, self.terms, self.terms)
             report.quotes, report.log = {ask.number: quote for ask in budget.asks}, self.log
             hints = budgets.Hints([(1.0, self.terms)], self.prices)
-            report.supply = budgets.Supply(1, load, [], 1, 1, True, False, 0, {}, self.needs, hints)
+            report.supply = budgets.Supply(
+                1, load, [], 1, 1, True, False, 0, {}, self.needs, [], hints
+            )
         return report
 
     def _held(self, share):

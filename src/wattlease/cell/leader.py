@@ -14,6 +14,7 @@ from wattlease.control.leader import Leader
 from wattlease.control.metering.history import History
 from wattlease.control.servers.allocations import Allocations
 from wattlease.control.servers.snapshot import SiteSnapshot
+from wattlease.ledger.entries import JobHandedOver
 from wattlease.model.budgets import (
     LEAST_RAMP,
     Ask,
@@ -103,6 +104,9 @@ class CellLeader(Leader):
             self._waiting = budget
         if not budget.appointed:
             return
+        for name, cell in budget.handovers.items():
+            if (job := self.ledger.job_named.get(name)) and not job.token:
+                self.decisions.decide(job.number, JobHandedOver(job.number, cell))
         self._ramp = budget.ramp
         self._follow_ramp(now)
         if budget.term != self._asked_term:

@@ -1,6 +1,6 @@
 """What a cell tells the root of itself: its load, its floors, its prices and its seconds."""
 
-from itertools import cycle
+from itertools import cycle, islice
 from math import floor
 
 import numpy as np
@@ -17,6 +17,7 @@ from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.control.servers.views import ServerViews
 from wattlease.control.shares.outlook import PRICES, TYPICAL_DEADLINE_S, TYPICAL_HOLD_S
 from wattlease.model.budgets import (
+    ERRAND_S,
     CellQuote,
     CellSecond,
     FloorTerms,
@@ -38,6 +39,7 @@ HINT_EVERY_S = 0.5
 SUPPLY_EVERY_S = 0.3
 MOST_SECONDS = 60
 """In one report."""
+MOST_STRANDED = 20
 
 
 class Supplier:
@@ -49,6 +51,7 @@ class Supplier:
         self._turns = cycle([*HINTED_DEADLINES_S, None])
         self._hinted_at = self._supplied_at = LONG_AGO
         self._supply: Supply | None = None
+        self._queued_at: dict[int, LeaseTime] = {}
         self._hints_number = 0
         """That of the first supply since the hints last changed."""
 
@@ -158,9 +161,21 @@ class Supplier:
             leader.is_steady(view, view.now),
             bool(leader.history.held.any()),
             int(leader.server_table.readings["lapses"].sum()),
-            _free_servers(view),
+            free := _free_servers(view),
             self._ramp_needs(view),
+            self._stranded(free, view.now),
         )
+
+    def _stranded(self, free: dict[str, int], now: LeaseTime) -> list[tuple[str, str, int]]:
+        """Only once no copy of the request that submitted one can still be on its way."""
+        site, waiting = self._leader.inventory.site, self._leader.allocations.waiting
+        first = list(islice((job for job in waiting.values() if not job.token), MOST_STRANDED))
+        self._queued_at = {job.number: self._queued_at.get(job.number, now) for job in first}
+        old = (job for job in first if now > self._queued_at[job.number] + ERRAND_S)
+        needs = (
+            (x.id, site.workload_named[x.spec.workload].server_type, x.spec.servers) for x in old
+        )
+        return [(name, kind, count) for name, kind, count in needs if free[kind] < count]
 
     def _ramp_needs(self, view: SiteSnapshot) -> RampNeeds:
         desk, book = self._leader.ramp, self._leader.ramp.book

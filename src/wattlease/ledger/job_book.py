@@ -122,6 +122,17 @@ class JobBook:
             self._audit(record, "job submitted", job.id)
         return [job]
 
+    def hand_over(self, number: int) -> list[JobRecord]:
+        """To those who follow the ledger's jobs, it is as if it had been cancelled."""
+        job = self.state.jobs.get(number)
+        if job is None or job.state != "queued" or job.token:
+            return []
+        del self.state.jobs[number], self.job_named[job.id]
+        self.job_counts[job.state] -= 1
+        self.spec_bytes -= _spec_bytes(job)
+        job.state = "cancelled"
+        return [job]
+
     def _add(self, job: JobRecord) -> None:
         self.state.jobs[job.number] = self.job_named[job.id] = job
         self.job_counts[job.state] += 1

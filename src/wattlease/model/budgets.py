@@ -20,6 +20,8 @@ EARLY_NEWS_S = 0.005
 """News waits this long after the last report, so that a burst of it makes one message."""
 LEAST_RAMP = 0.5
 """Of a cell's usual part of the ramp limit. It never lends the rest."""
+ERRAND_S = 3.0
+"""The root repeats an errand for this long at most."""
 Version = tuple[int, int]
 """The root's term, and a count within it."""
 Stage = Literal["asked", "booked", "confirmed"]
@@ -108,6 +110,8 @@ class CellBudget(Struct, array_like=True, tag=True):
     """The multiple of its usual part of the ramp limit that it may use."""
     asks: list[Ask] = []
     errands: list[Errand] = []
+    handovers: dict[str, str] = {}
+    """By the id of a stranded job: a cell that has room for it."""
     supply_number: int = 0
     """That of the last supply which the root has."""
     seconds_from_s: int = 0
@@ -189,6 +193,8 @@ class Supply(Struct, frozen=True, array_like=True):
     free: dict[str, int]
     """By server type: the largest gang for which a hall has free servers."""
     ramp: RampNeeds
+    stranded: list[tuple[str, str, int]] = []
+    """Jobs that have never run, and lack free servers here: each id, server type and count."""
     hints: Hints | None = None
     """None if the root has the newest."""
 

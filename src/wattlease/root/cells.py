@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import count
 
-from wattlease.model.api import ProblemError
-from wattlease.model.budgets import REPORT_S, CellBudget, CellReport, LogPart
+from wattlease.model.api import Caller, ProblemError, Reply, Request
+from wattlease.model.budgets import ERRAND_S, REPORT_S, CellBudget, CellReport, Errand, LogPart
 from wattlease.model.cells import Cell, CellSize
 from wattlease.model.site import Site
 from wattlease.model.timing import LONG_AGO, LeaseTime
+from wattlease.replication.calls import BUSY
 from wattlease.replication.handler import Tenure
 from wattlease.root.contact import CellContact, PlannerBoot
 from wattlease.root.ledger import CellAppointed, CellLogged, RootChange, RootLedger
@@ -18,6 +19,8 @@ TAKING_OFFICE_S = 0.5
 """How much longer a process that has just been appointed may be silent."""
 SNAPSHOT_AGAIN_S = 2.0
 FORGOTTEN_S = 5.0
+MOST_ERRANDS = 100
+"""For each cell."""
 
 
 class Cells:
@@ -66,6 +69,16 @@ class Cells:
             self.threshold_w = threshold_w
             for cell in self:
                 cell.touch()
+
+    def give(
+        self, cell: CellContact, request: Request, caller: Caller, reply: Reply, now: LeaseTime
+    ) -> None:
+        """Have a cell answer a request about its jobs or servers."""
+        if len(cell.errands) >= MOST_ERRANDS:
+            reply(BUSY)
+            return
+        errand = Errand(next(self.numbers), request, caller.name, caller.role, caller.call)
+        cell.errands[errand.number], cell.is_owed_news = (errand, reply, now + ERRAND_S), True
 
     def hear(self, sender: str, report: CellReport, now: LeaseTime) -> bool:
         """Renew the sender's budget. True if a promise may be waiting for what it says."""
@@ -184,6 +197,7 @@ class Cells:
                 budget.shares = list(cell.shares.values())
             budget.threshold_w, budget.asks = self.threshold_w, list(cell.asks.values())
             budget.errands = [errand for errand, *_ in cell.errands.values()]
+            budget.handovers = cell.handovers
             budget.supply_number, budget.seconds_from_s = cell.supply_number, cell.seconds_from_s
             cell.is_owed_news = False
         self._send(process.name, budget)

@@ -48,6 +48,7 @@ class CellContact:
         self.asks: dict[int, Ask] = {}
         self.errands: dict[int, tuple[Errand, Reply, LeaseTime]] = {}
         """Each with whom to answer, and until when."""
+        self.handovers: dict[str, str] = {}
         self.ramp = LEAST_RAMP
         self.is_owed_news = False
         self._answered, self._held = 0, dict[str, ShareHeld]()

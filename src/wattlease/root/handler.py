@@ -94,7 +94,7 @@ class RootLedgerHandler(CommonHandler[RootChange]):
 class RootHandler(RootLedgerHandler):
     def __init__(self, leader: RootLeader, tenure: Tenure[RootChange]) -> None:
         super().__init__(leader.cells.site.name, leader.cells.ledger, tenure)
-        self._leader, self._errands = leader, Errands(leader.cells, tenure.append)
+        self._leader, self._errands = leader, Errands(leader.cells, leader.homes, tenure.append)
 
     def handle(self, request: api.Request, caller: Caller, reply: Reply, now: LeaseTime) -> None:
         """A cell's own ledger remembers the calls that it has decided."""

@@ -10,6 +10,7 @@ from wattlease.model.timing import LeaseTime
 from wattlease.replication.handler import Tenure
 from wattlease.root.answers import RootAnswers
 from wattlease.root.cells import Cells
+from wattlease.root.job_homes import JobHomes
 from wattlease.root.ledger import CellLogged, RootChange, RootLedger, SplitSet
 from wattlease.root.offers import RootOffers
 from wattlease.root.promises import Promises
@@ -38,6 +39,7 @@ class RootLeader:
         self.answers = RootAnswers(self.cells, self.promises, tenure.append)
         self.offers = RootOffers(self.cells, self.answers)
         self._recorder = Recorder(self.cells, self.answers, tenure.append)
+        self.homes = JobHomes(self.cells, now)
         self._ramp = RampLeases(self.cells, now)
         self.wake_at = self._tended_at = now
         self.ready = False
@@ -51,6 +53,7 @@ class RootLeader:
             self._tended_at = now + TICK_S
             cells.tick(now)
             self._ramp.tick(now)
+            self.homes.tick(now)
             self.promises.tick(self.answers.is_deciding, now)
             if not self.answers.busy:
                 self._recorder.tick(now)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from wattlease.ledger import entries
 from wattlease.ledger.records import State
 from wattlease.ledger.state import Ledger
+from wattlease.model.api import SubmitJob
 from wattlease.model.budgets import LogPart
 from wattlease.model.calls import Call
 from wattlease.model.release import THIS
@@ -50,12 +51,21 @@ class Split(Struct, frozen=True):
     """For a booking: the one with which the firm levels cover the fault budget."""
 
 
+class AdriftJob(Struct, frozen=True):
+    """One cell has handed it over, and the other has yet to log it."""
+
+    request: SubmitJob
+    actor: str
+    cell: str
+
+
 class RootState(State):
     cells: dict[str, CellRecord] = {}
     splits: dict[str, list[Split]] = {}
     """By open event, the oldest first."""
     homes: dict[str, str] = {}
     """The cells to which the newest jobs were given, whether or not those have logged them."""
+    adrift: dict[str, AdriftJob] = {}
 
 
 class _RootEntry(Struct, frozen=True, tag=True):
@@ -109,10 +119,15 @@ class CellLedger:
         self.record, self.ledger = record, Ledger(record.state)
         self._newest: deque[bytes] = deque(maxlen=KEPT_ENTRIES)
 
-    def extend(self, logged: CellLogged) -> None:
+    def extend(self, logged: CellLogged, adrift: dict[str, AdriftJob]) -> None:
         if (logged.epoch, logged.part.after) == (self.record.epoch, self.record.logged):
             for data in logged.part.entries:
-                self.ledger.apply(data)
+                change, jobs = self.ledger.apply(data)
+                if isinstance(change, entries.JobSubmitted):
+                    adrift.pop(change.id, None)
+                elif isinstance(change, entries.JobHandedOver) and jobs:
+                    request = SubmitJob(jobs[0].id, jobs[0].spec, team=jobs[0].team)
+                    adrift[request.id] = AdriftJob(request, jobs[0].submitted_by, change.cell)
             self._newest += logged.part.entries
             self.record.logged += len(logged.part.entries)
 
@@ -141,7 +156,7 @@ class RootLedger(Ledger):
     def apply_record(self, record: RootRecord) -> None:
         match change := record.change:
             case CellLogged():
-                self.cells[change.cell].extend(change)
+                self.cells[change.cell].extend(change, self.state.adrift)
             case CellAppointed():
                 if change.epoch > (cell := self.state.cells[change.cell]).epoch:
                     cell.epoch, cell.boot = change.epoch, change.boot
