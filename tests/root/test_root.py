@@ -97,6 +97,13 @@ def test_a_new_root_changes_no_share_and_appoints_nobody(rig):
     assert [(cell.name, cell.budget.epoch, cell.share) for cell in rig.cells] == before
 
 
+def test_a_root_whose_term_is_over_sends_nothing_in_the_next_ones_name(rig):
+    cell, term = rig.cells[0], rig.root.node.term
+    rig.root.node.stand_again(rig.now)
+    rig.root.receive(cell.name, cell.report(rig.now), rig.now)
+    assert cell.budget.term == term
+
+
 def test_a_standby_gets_the_shares_and_the_old_planner_no_lease(rig):
     rig.event(240e3)
     old = rig.cells[0]

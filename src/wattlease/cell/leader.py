@@ -107,6 +107,8 @@ class CellLeader(Leader):
         for name, cell in budget.handovers.items():
             if (job := self.ledger.job_named.get(name)) and not job.token:
                 self.decisions.decide(job.number, JobHandedOver(job.number, cell))
+        if budget.held_elsewhere is not None:
+            self.history.held_elsewhere = budget.held_elsewhere
         self._ramp = budget.ramp
         self._follow_ramp(now)
         if budget.term != self._asked_term:

@@ -108,6 +108,8 @@ class CellBudget(Struct, array_like=True, tag=True):
     """While bookings are open: the loss over which each cell covers its servers in full."""
     ramp: float = LEAST_RAMP
     """The multiple of its usual part of the ramp limit that it may use."""
+    held_elsewhere: bool | None = None
+    """Whether another cell is held down. None while a new root does not know."""
     asks: list[Ask] = []
     errands: list[Errand] = []
     handovers: dict[str, str] = {}

@@ -19,6 +19,8 @@ TAKING_OFFICE_S = 0.5
 """How much longer a process that has just been appointed may be silent."""
 SNAPSHOT_AGAIN_S = 2.0
 FORGOTTEN_S = 5.0
+STALE_S = 10.0
+"""A supply that is older than a baseline's length says nothing of the next."""
 MOST_ERRANDS = 100
 """For each cell."""
 
@@ -34,7 +36,7 @@ class Cells:
         now: LeaseTime,
     ) -> None:
         self.site, self.ledger, self.clock, self.since = site, ledger, tenure.clock, now
-        self._node, self._append = tenure.node, tenure.append
+        self._node, self._term, self._append = tenure.node, tenure.node.term, tenure.append
         self._send: Callable[[str, CellBudget], None] = tenure.host.send
         self._log = tenure.host.log
         self.named: Mapping[str, CellContact] = {
@@ -47,6 +49,7 @@ class Cells:
         """By then, a planner that has lost only the root has stopped raising."""
         self._patient_until = dict.fromkeys(self.named, now + self._lost_s)
         self._appointing: set[str] = set()
+        self._held: set[str] | None = None
         self._proposed = {name: record.logged for name, record in ledger.state.cells.items()}
         """By cell: how many of its entries are logged, or on their way into the log."""
         self._stepped_at, self._greeted_at = now, LONG_AGO
@@ -96,7 +99,7 @@ class Cells:
             if report.has_relays or not any(x.report.has_relays for x in self._able(cell, now)):
                 self._be_patient(cell.name, now + self._lost_s)
             if report.epoch == record.epoch and cell.name not in self._appointing:
-                is_news = cell.hear(report, self._node.term, now)
+                is_news = cell.hear(report, self._term, now)
                 self._log_entries(cell.name, report.epoch, report.log)
         self._send_budget(cell, process, now)
         return is_news
@@ -111,6 +114,7 @@ class Cells:
             for cell in self:
                 self._greet(cell, now)
                 cell.give_up_errands(now)
+            self._find_held(now)
 
     def flush(self, now: LeaseTime) -> None:
         for cell in self:
@@ -138,13 +142,20 @@ class Cells:
                 self._be_patient(name, now + 2 * REPORT_S)
         self._stepped_at = now
 
+    def _find_held(self, now: LeaseTime) -> None:
+        """A site's baseline is of seconds in which no hall was held down, in whichever cell."""
+        fresh = [cell for cell in self if now < cell.supplied_at + STALE_S]
+        held = {cell.name for cell in fresh if cell.supply and cell.supply.held_down}
+        if held or len(fresh) == len(self.named) or now > self.since + STALE_S:
+            self._held = held
+
     def _greet(self, cell: CellContact, now: LeaseTime) -> None:
         known = cell.processes.items()
         cell.processes = {boot: x for boot, x in known if now < x.heard_at + FORGOTTEN_S}
         heard = {x.name for x in cell.processes.values() if now < x.heard_at + 2 * REPORT_S}
         for name in cell.cell.planners:
             if name not in heard:
-                self._send(name, CellBudget(self._node.term))
+                self._send(name, CellBudget(self._term))
 
     def _able(self, cell: CellContact, now: LeaseTime) -> list[PlannerBoot]:
         """The processes that stand by, and have a copy of the ledger."""
@@ -181,7 +192,7 @@ class Cells:
             self._proposed[name] += len(new)
 
     def _send_budget(self, cell: CellContact, process: PlannerBoot, now: LeaseTime) -> None:
-        report, term = process.report, self._node.term
+        report, term = process.report, self._term
         record = self.ledger.state.cells[cell.name]
         budget = CellBudget(term, report.boot, next(self.numbers), report.stamp)
         budget.calendar_s = self.clock.seconds(process.heard_at)
@@ -197,6 +208,8 @@ class Cells:
                 budget.shares = list(cell.shares.values())
             budget.threshold_w, budget.asks = self.threshold_w, list(cell.asks.values())
             budget.errands = [errand for errand, *_ in cell.errands.values()]
+            if self._held is not None:
+                budget.held_elsewhere = len(self._held) > (cell.name in self._held)
             budget.handovers = cell.handovers
             budget.supply_number, budget.seconds_from_s = cell.supply_number, cell.seconds_from_s
             cell.is_owed_news = False

@@ -3,12 +3,9 @@
 from wattlease.model.baselines import BaselineDoubt, together
 from wattlease.model.budgets import Ask, CellQuote, FloorTerms, ScopeLoad, ShareSpan
 from wattlease.model.timing import LeaseTime
-from wattlease.root.cells import Cells
+from wattlease.root.cells import STALE_S, Cells
 from wattlease.root.contact import CellContact
 from wattlease.root.floors import SiteFloor
-
-STALE_S = 10.0
-"""A baseline that is older than its own length says nothing of the next."""
 
 
 def supplied_load(cell: CellContact, now: LeaseTime) -> ScopeLoad:

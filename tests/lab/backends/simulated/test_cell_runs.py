@@ -33,12 +33,13 @@ def drop(deadline_s, drop_mw=0.1, **terms):
     return ScenarioEvent("e", 5, deadline_s, 10, drop_mw=drop_mw, expect="accept", **terms)
 
 
-@pytest.mark.parametrize("notice_s", [0, 16])
-def test_the_whole_offer_is_kept_with_all_of_the_fault_budget_in_one_cell(notice_s):
+@pytest.mark.parametrize(("notice_s", "least"), [(0, 0.57), (16, 0.7)])
+def test_the_whole_offer_is_kept_with_all_of_the_fault_budget_in_one_cell(notice_s, least):
+    """One leader offers 0.636 and 0.719 here. Each cell of 14 covers its own failed throttles."""
     events = (offer("e", 5, 1, 10, notice_s=notice_s),)
     root = ScenarioFault("kill", "leader", on_accept="e", for_s=5)
     outcome = play(plan_of(events, (cut(4.9 + notice_s / 2, 30, pick="hall"), root)))
-    assert min(accepted(outcome.figures).values()) > 0.6 and outcome.verdicts == ["kept"]
+    assert accepted(outcome.figures)["e-offer"] > least and outcome.verdicts == ["kept"]
 
 
 @pytest.mark.parametrize("kind", ["kill", "pause", "cut", "deaf"])
@@ -90,6 +91,6 @@ def test_a_planner_that_renews_leases_with_no_budget_is_caught():
     assert "lease" in {finding.rule for finding in Planted(plan).play().violations}
 
 
-@pytest.mark.parametrize("seed", range(1, 13))
+@pytest.mark.parametrize("seed", [*range(1, 13), 21, 37])
 def test_random_runs(seed):
     play(draw_cells(seed))
