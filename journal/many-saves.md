@@ -37,12 +37,12 @@ The simulator ran the scenario at a 32nd of its size, with the same mix by watts
 | the most at once, the word at the upload's end, and 85% of the room | 0.78 | 0.42 | 0.09 | 36.7 |
 | a low reading from during the save no longer overrules the word | | 0.56 | 0.13 | |
 | the word is sent before the upload | 0.77 | 0.56 | | 51.8 |
-| with a return of 9 s in place of 13, which is not part of this change | | | | 55.5 |
+| with a return of 9 s in place of 13, which is not part of this change | | | | 55.5, 55.0 |
 
 The first three changes were not timed apart. By the arithmetic above, the most at once gives 1.6 times, the word 4, and the wider share 1.7.
-The steepest rise was 0.56 to 0.61 of the limit in every simulated run, and 0.62, 0.72 and 0.89 in the three drills, whose steepest second may have been the event's return.
+The steepest rise was 0.56 to 0.61 of the limit in every simulated run, and 0.62, 0.72, 0.89 and 0.91 in those drills, whose steepest second may have been the event's return.
 
-A fourth drill had programs that idle for up to 0.2 s, and killed the leader four times among their saves. It took 39 checkpoints a second and kept every promise, with a steepest rise of 0.88.
+Another drill had programs that idle for up to 0.2 s, and killed the leader four times among their saves. It took 39 checkpoints a second and kept every promise, with a steepest rise of 0.88.
 
 **The simulator hid the largest real cost.** Its uploads are instant. On real processes the leader heard of a save only after two TLS uploads, and with checkpoints of 40 GB that is seconds in which the job is long back at work. So agents now send `Written` as the upload begins.
 
