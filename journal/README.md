@@ -130,6 +130,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
 - [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
+- [team-previews](team-previews.md): what an event will cost each team, and why the team at the margin was misjudged.
 - [fairness](fairness.md): making equal jobs take turns, and bounding what a user may ask for.
 
 ## Leases and relays
