@@ -127,6 +127,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [fairness](fairness.md): making equal jobs take turns, and bounding what a user may ask for.
+- [electrical-tree](electrical-tree.md): feeds, rows and racks that overlap, ratings, and what each costs a round.
 
 ## Leases and relays
 
