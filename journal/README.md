@@ -80,6 +80,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Promising and shedding
 
 - [one-lever](one-lever.md): why slices went; who chooses between cap and throttle; the dip; rises along slopes.
+- [lever-mends](lever-mends.md): withdrawn raises, shallow throttles, and where the margins of `firm` and `calm` go.
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
 - [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
 - [reserve-timing](reserve-timing.md): measuring how long a trigger takes, and leaving a slow reserve to the leader.
@@ -101,12 +102,15 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [every-rise-asks](every-rise-asks.md): large gangs, dropped moves, boots, far relays, and the rise that is let through alone.
 - [what-may-follow](what-may-follow.md): five wrong answers of the ramp and of eased limits, and which of them were limits.
 - [ramp-book](ramp-book.md): every rise as a claim in one book, and how the pace came back.
+- [many-saves](many-saves.md): what saves may cancel out, when a program's word counts, and 9.6 to 55 checkpoints a second.
+- [start-allowance](start-allowance.md): permits in place of a gate for each start, and where the rest of a start's cost lies.
 - [missed-claims](missed-claims.md): five rises that the book could have foreseen, and what room for each costs.
 - [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths. **Superseded** by [one-lever](one-lever.md).
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.
 - [shared-pace](shared-pace.md): gentle events in different halls take turns, and one that finds none is refused.
 - [roll-call-first](roll-call-first.md): shedding nothing for a request that lost servers will get refused, and the case that no program can avoid.
 - [ceilings](ceilings.md): what a new leader may assume of silent servers under a minute's limit.
+- [returns](returns.md): where the ramp's room went in a return, holding swings at their troughs, and why caps got no slope.
 - [ramp-pace](ramp-pace.md): timing quick caps, early rounds, and why taking turns was slower.
 - [calendar](calendar.md): windows that one stepped clock cannot move.
 - [slice-phases](slice-phases.md): phases for several groups at once, and repairing a subset's ripple. **Superseded** by [one-lever](one-lever.md).
@@ -118,6 +122,10 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [long-limits](long-limits.md): turns that let learning, measuring and checkpoints go on under a limit that never ends.
 - [seconds-of-an-event](seconds-of-an-event.md): each second's bounds, sums over sites, sliced servers in an outage, and how often to sample.
 - [measured-baselines](measured-baselines.md): why seconds that nobody recorded are a range, and what refusing them costs.
+- [low-end](low-end.md): a drop with a hall cut off, or just after a blip, counts from the low end of its baseline.
+- [stated-budget](stated-budget.md): a fault budget of any one hall, what it costs, and a hall that loses power.
+- [sags](sags.md): learning nothing from a fall of under a second.
+- [unknown-verdicts](unknown-verdicts.md): why kept windows still read `unknown`, and what was not done about it.
 - [baseline-range](baseline-range.md): what a baseline says while servers are unread, and the last breaches of the envelope.
 - [measured-stops](measured-stops.md): finding out what a stop gives, and how many jobs to try. **Superseded** by [one-lever](one-lever.md).
 - [one-gate](one-gate.md): one test for every change; booked drops; powering off.
