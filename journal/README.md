@@ -136,6 +136,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
 - [team-previews](team-previews.md): what an event will cost each team, and why the team at the margin was misjudged.
 - [fairness](fairness.md): making equal jobs take turns, and bounding what a user may ask for.
+- [electrical-tree](electrical-tree.md): feeds, rows and racks that overlap, ratings, and what each costs a round.
 
 ## Leases and relays
 
