@@ -8,6 +8,7 @@ from tests.control.power.test_minute_ramp import (
     kill,
     largest_change_mw,
     revive,
+    silence_all,
 )
 from wattlease.model import api
 
@@ -23,13 +24,16 @@ def freeze_agents(live, for_s):
         server.agent.thaw()
 
 
-def catching_up(silent_s=135, back_for_s=10, **tables):
-    """Every agent freezes 130 s before the deadline. The rest then takes about 80 s."""
+either_silence = pytest.mark.parametrize("silence", [freeze_agents, silence_all])
+
+
+def catching_up(silence=freeze_agents, silent_s=135, back_for_s=10, **tables):
+    """Every server falls silent 130 s before the deadline. The rest then takes about 80 s."""
     live = gentle_site(**tables)
     answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
     assert answer.result == "accepted", answer.reason
     live.wait(100)
-    freeze_agents(live, silent_s)
+    silence(live, silent_s)
     live.wait(back_for_s)
     return live, answer
 
@@ -50,20 +54,23 @@ def test_a_new_leader_goes_on_with_a_catch_up():
     assert not live.leader.ledger.state.memory.catch_ups
 
 
-def test_so_does_the_term_that_a_site_change_begins():
-    live, answer = catching_up(changeable=True)
+@either_silence
+def test_so_does_the_term_that_a_site_change_begins(silence):
+    live, answer = catching_up(silence, changeable=True)
     assert live.apply(ramp_mw_per_min=1.005 * LIMIT_MW).applied
     assert_caught_up(live, answer, 90)
 
 
-def test_so_do_amended_terms_that_are_no_deeper():
-    live, answer = catching_up()
+@either_silence
+def test_so_do_amended_terms_that_are_no_deeper(silence):
+    live, answer = catching_up(silence)
     assert live.ask(api.AmendEvent("e", 1, hold_s=190)).accepted
     assert_caught_up(live, answer, 90)
 
 
-def test_a_deeper_target_does_not_hurry_a_catch_up():
-    live, _ = catching_up(changeable=True)
+@either_silence
+def test_a_deeper_target_does_not_hurry_a_catch_up(silence):
+    live, _ = catching_up(silence, changeable=True)
     live.ask(api.AmendEvent("e", 1, drop_mw=0.052, within_s=30))
     live.wait(75)
     assert largest_change_mw(live) <= LIMIT_MW
@@ -78,8 +85,9 @@ def test_nor_does_one_that_is_steep_by_what_it_adds():
 
 
 @pytest.mark.parametrize("leader_returns", [False, True])
-def test_so_do_relays_that_lose_the_leader_before_the_deadline(leader_returns):
-    live, answer = catching_up(silent_s=120, back_for_s=3, changeable=True)
+@either_silence
+def test_so_do_relays_that_lose_the_leader_before_the_deadline(leader_returns, silence):
+    live, answer = catching_up(silence, silent_s=120, back_for_s=3, changeable=True)
     kill(live.cluster.controllers)
     live.wait(15)
     if leader_returns:
