@@ -109,9 +109,11 @@ def _check_fall(
     falling = meter.between(from_s, back_s)
     if not len(before) or not len(falling):
         return
-    t_s = falling.t_s
-    fallen_mw = LEADERLESS_PACE * ramp.mw_per_min * (t_s - from_s) / MINUTE_S
-    most_mw = np.maximum(before.power_w().mean() / 1e6 - fallen_mw, ramp.lowest_caps_mw)
+    t_s, before_mw = falling.t_s, before.power_w().mean() / 1e6
+    pace_mw_per_s = LEADERLESS_PACE * ramp.mw_per_min / MINUTE_S
+    capped_s = from_s + max(before_mw - ramp.lowest_caps_mw, 0) / pace_mw_per_s
+    fans_mw = ramp.fans_mw * np.exp(-(t_s - capped_s).clip(0) / ramp.fans_s)
+    most_mw = np.maximum(before_mw - pace_mw_per_s * (t_s - from_s), ramp.lowest_caps_mw + fans_mw)
     ends_s = np.arange(ceil(t_s[0] + MEAN_S), t_s[-1], dtype=float)
     over_mw = means_before(t_s, falling.power_w() / 1e6 - most_mw, ends_s, MEAN_S)
     if len(late_s := ends_s[over_mw > 0]):

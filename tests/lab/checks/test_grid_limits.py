@@ -181,6 +181,14 @@ def test_a_site_with_no_controllers_falls_at_half_the_limit_to_its_lowest_caps(
     assert run.rules() == rules
 
 
+@pytest.mark.parametrize(("last_mw", "rules"), [(9.39, set()), (9.5, {"minute ramp"})])
+def test_fans_excuse_such_a_site_only_while_they_can_still_lag(last_mw, rules):
+    terms = MinuteRampTerms(2.0, 3, lowest_caps_mw=9.4, fans_mw=0.3, fans_s=10)
+    run = Flat(minute_ramp=terms).draw((28, 10), (50, 9.55), (65, 9.55), (90, last_mw))
+    run.lines.append(FaultLine(20, "kill", "controller", list("abc"), "begin"))
+    assert run.rules() == rules
+
+
 def test_a_smoothed_site_recovers_by_its_power_and_its_standby_loss_is_a_mean():
     run = Run()
     run.terms = replace(run.terms, smooth=True)
