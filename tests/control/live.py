@@ -24,9 +24,16 @@ DAY_S = 86_400
 class LiveSite:
     @WARM_SITES.once
     def __init__(
-        self, servers=20, sections=None, parts=PRODUCTION, changeable=False, control=None, **tables
+        self,
+        servers=20,
+        sections=None,
+        parts=PRODUCTION,
+        changeable=False,
+        control=None,
+        scopes=(),
+        **tables,
     ):
-        run = Run(SimPlan(site(servers, **tables)), parts)
+        run = Run(SimPlan(site(servers, **tables), scopes=scopes), parts)
         self.world, self.cluster = run.world, run.cluster
         if changeable:
             self.cluster.site = replace(addressed(self.cluster.site), control=control)
@@ -149,3 +156,22 @@ class LiveSite:
     def end_jobs(self, count):
         for job in self.cluster.genesis.running[:count]:
             self.ask(api.CancelJob(job.id))
+
+    def foreseen_and_true_losses(self, deadline_s, hold_s, share):
+        """By team, for an event that takes this share of the offer. The truth is the plant's."""
+
+        def progress_s(at):
+            self.wait(self.seconds(at) - self.world.t_s)
+            instances = self.cluster.plant._instances
+            return {x.launch.job: instances.progress_s[row] for row, x in instances._by_row.items()}
+
+        request = api.EventRequest("e", deadline_s, hold_s, drop_mw=999)
+        request = replace(request, drop_mw=share * self.ask(api.PreviewEvent(request)).feasible_mw)
+        preview, event = self.ask(api.PreviewEvent(request)), self.ask(api.SubmitEvent(request))
+        assert event.result == "accepted", event.reason
+        before, after, lost = progress_s(event.due), progress_s(event.end), {}
+        for number, job in self.leader.ledger.state.jobs.items():
+            own = 1 - (after[number] - before[number]) / hold_s
+            lost.setdefault(job.team, []).extend([own] * job.spec.servers)
+        true = {team: float(np.mean(each)) for team, each in lost.items()}
+        return {each.team: each.work_lost for each in preview.teams}, true

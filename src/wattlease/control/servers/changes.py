@@ -3,6 +3,7 @@
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, excess
+from wattlease.control.scopes import WHOLE_SITE
 from wattlease.control.servers.draw_models import safe_caps_w
 from wattlease.control.servers.draws import Draws
 from wattlease.control.servers.inventory import Inventory
@@ -37,7 +38,7 @@ class Changes:
         self._running = np.zeros(count, bool)
         self._rise_cap_w: Floats = np.zeros(count, np.float32)
         self._last_w: Floats = np.zeros(count, np.float32)
-        self._overcount_j = np.zeros(inventory.halls)
+        self._overcount_j = np.zeros(inventory.scopes.sections)
         self.error_w = np.zeros(count, np.float32)
         """What its meter shows beyond its level."""
         self._error_samples = np.zeros(count, np.float32)
@@ -108,6 +109,11 @@ class Changes:
         moved = (cap_w != self._cap_w) | ((self._rise_cap_w > cap_w + 1) & ~standing.rising)
         at = np.flatnonzero((moved | (running != ran)) & (heard > LONG_AGO))
         if len(at):
+            # A stop that follows its throttle closely does not show that the throttle took.
+            retried_at = self.at[at] + self._ratings.throttle_check_s + self._ratings.pause_settle_s
+            follows = ~(moved | running | draws.still)[at] & self._running[at]
+            follows &= (heard[at] < retried_at) & (self.bitten_w[at] < self.was_w[at] - 1)
+            self._running[at[follows]], at = False, at[~follows]
             self._note_levels(standing, draws, at, ran, level_w[at], draw_w[at])
             # What a cap did before a stop says nothing of it now: the server may have booted.
             self.proved_cap_w[at] = np.where(
@@ -268,15 +274,17 @@ class Changes:
         return ~self._running & self._shows_what_lasts(slice(None))
 
     def errors_w(self, standing: Standing, stray: Mask) -> tuple[Floats, Floats]:
-        """By hall: what meters show beyond the levels, and the part of it on stopped servers.
+        """By scope: what meters show beyond the levels, and the part of it on stopped servers.
 
         Jobs that draw less than usual can take it back at any time, so a shortfall counts as none.
         """
-        by_hall, error_w = self._inventory.by_hall, self.error_w * standing.responsive
-        all_w = by_hall(error_w)
+        by_scope, error_w = self._inventory.by_scope, self.error_w * standing.responsive
+        all_w = by_scope(error_w)
         if stray.any():  # Unknown load may be at its cap at any time, so it lends nothing.
-            all_w = all_w - np.minimum(by_hall(error_w * stray), 0)
-        return np.maximum(all_w, 0), by_hall(error_w * self.at_rest)
+            all_w = all_w - np.minimum(by_scope(error_w * stray), 0)
+        all_w = np.maximum(all_w, 0)
+        all_w[WHOLE_SITE] = all_w[: self._inventory.halls].sum()
+        return all_w, by_scope(error_w * self.at_rest)
 
     def likely_w(self, standing: Standing, draws: Draws, servers: Ints) -> Floats:
         """Readings are a second old, so these servers, which are changing, go by the model."""
@@ -340,7 +348,7 @@ class Changes:
         over_w = np.minimum(likely_w[new], inventory.min_cap_w[new]) - self._reading_w[new]
         for_s = standing.now - started_at[first] - ratings.pause_settle_s / 2
         for_s = np.minimum(for_s, self._tried_s)
-        np.add.at(self._overcount_j, inventory.hall[new], over_w.clip(0) * for_s)
+        np.add.at(self._overcount_j, inventory.scopes.section[new], over_w.clip(0) * for_s)
         # The model has only the middle of a swing, and a slow one stays at either end for long.
         margin_w, free_w = 2 * self._misread * draw_w, np.minimum(cap_w, likely_w[at])
         trough = (np.abs(draw_w - draws.low_w[at]) < margin_w) & (draw_w + 2 * margin_w < free_w)
@@ -364,8 +372,8 @@ class Changes:
         return float((np.minimum(cap_w, draws.high_w)[at] - draw_w)[late].sum())
 
     def take_overcount_j(self) -> Floats:
-        """By hall: energy in earlier snapshots that later news shows was not drawn."""
-        overcount_j, self._overcount_j = self._overcount_j, np.zeros(self._inventory.halls)
+        """By section: energy in earlier snapshots that later news shows was not drawn."""
+        overcount_j, self._overcount_j = self._overcount_j, np.zeros_like(self._overcount_j)
         return overcount_j
 
     def _note_levels(
@@ -442,14 +450,18 @@ class Changes:
         was_w = was_w + ahead_w
         # A job that has gone is no longer in `draws`.
         was_w = np.where(draws.still[at], self._last_w[at], was_w)
-        left = throttle_left(self._ratings, heard - self.at[at] - its.lag_s)
-        unbitten_w = excess(self.was_w[at] - np.maximum(was_w, self.bitten_w[at])) * left
+        unbitten_w = self.unbitten_w(at, was_w, heard, its.lag_s)
         # Only an order that takes it to its floor begins with a dip.
         running, deeper = standing.running[at], order_w < self._cap_w[at]
         bitten_w = np.where(
             deeper, its.bitten_w(order_w, top_w, running), its.under_w(order_w, top_w, running)
         )
         return was_w + unbitten_w, bitten_w + ahead_w * its.share(order_w) * running
+
+    def unbitten_w(self, servers: Ints, level_w: Floats, at: Floats, lag_s: Floats) -> Floats:
+        """How far above this level each one's last throttle still leaves it by then."""
+        left = throttle_left(self._ratings, at - self.at[servers] - lag_s)
+        return excess(self.was_w[servers] - np.maximum(level_w, self.bitten_w[servers])) * left
 
     def falling_cap_w(self, servers: Ints, at: Floats | float) -> Floats:
         """How far each one's last reported cap has got by then."""
@@ -469,4 +481,8 @@ class Changes:
             return
         at, level_w = at[ended], level_w[ended]
         late_s = standing.now - standing.heard[at] + self._timing.renew_s / 2
-        np.add.at(self._overcount_j, self._inventory.hall[at], (self.was_w[at] - level_w) * late_s)
+        np.add.at(
+            self._overcount_j,
+            self._inventory.scopes.section[at],
+            (self.was_w[at] - level_w) * late_s,
+        )
