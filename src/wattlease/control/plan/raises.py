@@ -146,7 +146,9 @@ def _raisable(snapshot: SiteSnapshot, plan: Plan, fine: Mask) -> Ints:
     fit &= run | (snapshot.flags[at] & leases.RUN == 0) | snapshot.declines_pause[at]
     # Raising a cap or a throttle that does not work would only hide that it does not.
     throttled, failing = snapshot.throttled[at], snapshot.flags[at] & leases.OVER_THROTTLE != 0
-    fit &= ~(run & np.where(throttled, failing, snapshot.draws.capless[at]) & plan.priced[at])
+    # Nothing is hidden if the plan takes no power from its job, and it may be slowing a whole gang.
+    capless = snapshot.draws.capless[at] & (plan.cap_w[at] < snapshot.draws.high_w[at])
+    fit &= ~(run & np.where(throttled, failing, capless) & plan.priced[at])
     # Ranks that wait for another rise with it, and must do so under the caps that they have now.
     fit &= ~(run & (units.tally(launched & ~snapshot.run) > 0)[row])
     # A new cap would put off the rest of the last one's rise, past the time that it has claimed.
