@@ -14,7 +14,7 @@ One real leader ran on arrays that stand in for the servers, and every grant was
 | the return, s | 12.7 | 30.0 | 58.0 |
 | room that the swings' claim left, as a share of the limit | 0.57 to 0.60 | 0.78, falling to 0.57 | 0.63, falling to 0.40 |
 | pace in the middle of the return | 0.57 | 0.73 | 0.52 |
-| pace over its last 2 s of ramp | 0.35 | 0.29 | about 0.3 |
+| pace in its last seconds | about 0.3 | about 0.3 | about 0.3 |
 
 - **The swings' claim was the largest part.** Raises go by worth, and the most valuable jobs are the large gangs with the widest swings. So they were freed first, and took their room throughout.
 - **The tail was the second.** A raise through a job's swing claimed the whole step and then the swing as well, though the mean rises by half the step.
@@ -54,6 +54,20 @@ Without holding, the rest is worse than before. A cap used to stop first at its 
 
 **Why a mean is enough.** A raise finds its job in either phase by even chance. What it adds beyond the mean has a variance of at most a quarter of the step squared, as a swing of 8 s has. So a slower swing counts as that quick while its caps rise.
 Where the swings are too wild to be left their room, the whole step is still claimed.
+
+## On real processes, and with faults
+
+| | return, s | recovery, s | steepest second, MW/s |
+| --- | --- | --- | --- |
+| `calm`, before | 12.7 | 7.4 | 0.67 |
+| `calm`, seeds 7202 and 7204 | 9.1, 9.3 | 8.5, 7.6 | 0.84, 0.84 |
+| `rated`, before | 30.8 | 26.8 | 0.83 |
+| `rated`, seeds 7201, 7203 and 7206 | 24.5, 26.4, 24.5 | 24.3, 26.3, 24.5 | 0.94, 0.87, 0.93 |
+
+Seeds 7201 and 7202 ran before late slopes were ended sooner. Seed 7203 was a tenth slower throughout, with caps as with slopes, and we did not trace why.
+
+The simulator ran `timed` at 1,800 servers, with 5% cut off and the leader killed. It came back in 45.7 s. At that size one failed cap is a larger share, so the book's slack is 9% and not 5. `timed` has not been run at full size since.
+On three fresh seeds the cold starts of `giant` and `timed` were steady after 45 to 47 s and 82 to 84 s, which is at or just over their aims. Their first 14 s go to scouting the large jobs' troughs, at a third of the ramp.
 
 ## What holding costs
 

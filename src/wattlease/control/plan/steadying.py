@@ -50,12 +50,15 @@ def steadied_servers(view: SiteSnapshot, goal: Plan, before: Mask, may_fall: Mas
     # Where a limit for each minute sets the pace, room in each second is of no use.
     if not (is_long or before.any()) or ramp_limit.top_pace_w_per_s(site) < step_w:
         return np.zeros_like(before)
-    goal_w, light_w = draws.level_w(goal.cap_w, goal.run), light_phase_w(view)
+    goal_w = draws.level_w(goal.cap_w, goal.run)
     short_w = (goal_w - draws.level_w(view.cap_w, view.run)) * (view.controlled & ~unlaunched(view))
-    climb_w, withheld_w = float(short_w.sum(dtype=float)), excess(goal_w - light_w)
-    able = _can_be_held(view, light_w)
+    climb_w = float(short_w.sum(dtype=float))
+    if not ((is_long := is_long and climb_w >= BEGIN_S * step_w) or before.any()):
+        return before
+    light_w = light_phase_w(view)
+    able, withheld_w = _can_be_held(view, light_w), excess(goal_w - light_w)
     held = before & able
-    if is_long and climb_w >= BEGIN_S * step_w:
+    if is_long:
         able &= before | may_fall | (view.cap_w <= light_w)
         worth = np.zeros(units.count, bool)
         worth[_worth_holding(view, able, climb_w, withheld_w)] = True
