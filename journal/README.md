@@ -80,6 +80,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 ## Promising and shedding
 
 - [one-lever](one-lever.md): why slices went; who chooses between cap and throttle; the dip; rises along slopes.
+- [lever-mends](lever-mends.md): withdrawn raises, shallow throttles, and where the margins of `firm` and `calm` go.
 - [reserve-ladder](reserve-ladder.md): where the rungs are kept, pauses before caps, and why `blink` overshoots.
 - [standing-limits](standing-limits.md): a claim and not a run of events; a verdict with no end; where the unused share goes.
 - [reserve-timing](reserve-timing.md): measuring how long a trigger takes, and leaving a slow reserve to the leader.
@@ -101,6 +102,8 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [every-rise-asks](every-rise-asks.md): large gangs, dropped moves, boots, far relays, and the rise that is let through alone.
 - [what-may-follow](what-may-follow.md): five wrong answers of the ramp and of eased limits, and which of them were limits.
 - [ramp-book](ramp-book.md): every rise as a claim in one book, and how the pace came back.
+- [many-saves](many-saves.md): what saves may cancel out, when a program's word counts, and 9.6 to 55 checkpoints a second.
+- [start-allowance](start-allowance.md): permits in place of a gate for each start, and where the rest of a start's cost lies.
 - [missed-claims](missed-claims.md): five rises that the book could have foreseen, and what room for each costs.
 - [silent-slices](silent-slices.md): why `rated` gave too much, and evening slices half way between two truths. **Superseded** by [one-lever](one-lever.md).
 - [minute-ramp](minute-ramp.md): limiting falls too: graces that end in turn, glides, and a window that goes by level.
@@ -131,7 +134,9 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [late-confirmations](late-confirmations.md): why a one-second offer was refused on busy cores, and dating an order by its agent.
 - [running-sum](running-sum.md): confirming an event from the answers alone, with no look at the whole site.
 - [refused-offers](refused-offers.md): five runs that refused their own offer.
+- [team-previews](team-previews.md): what an event will cost each team, and why the team at the margin was misjudged.
 - [fairness](fairness.md): making equal jobs take turns, and bounding what a user may ask for.
+- [electrical-tree](electrical-tree.md): feeds, rows and racks that overlap, ratings, and what each costs a round.
 
 ## Leases and relays
 
