@@ -91,9 +91,10 @@ def test_a_job_starts_in_a_full_rack_and_its_time_limit_ends_it_but_no_booking_c
 
 
 @pytest.mark.slow
-def test_ratings_beyond_the_planners_most_are_kept_by_fixed_caps():
+def test_the_loosest_ratings_beyond_the_planners_most_are_kept_by_fixed_caps():
     live, most = LiveSite(60, layout={"rack_size": 1, "ramp_mw_per_s": 0.2}), most_unrecorded(60)
-    scopes = tuple(Scope(f"0-gpu-{n}", "rack", rating_w=5600, hall="0") for n in range(most + 1))
+    ratings_w = [5600, *[5000] * most]
+    scopes = tuple(Scope(f"0-gpu-{n}", "rack", (), w, "0") for n, w in enumerate(ratings_w))
     assert most < 60
     view = live.snapshot()
     keeper = RatingKeeper(Inventory(replace(live.cluster.site, scopes=scopes), False), view.now)
@@ -102,7 +103,7 @@ def test_ratings_beyond_the_planners_most_are_kept_by_fixed_caps():
     nobody, carried = np.zeros(60, bool), Carried.first(view.inventory, view.now)
     needs = ParkingNeeds(nobody, nobody), nobody, nobody
     falls = plan(PlanInput(view, [], *needs, 1e4, carried, rated_cap_w=keeper.most_cap_w)).falls
-    assert falls.servers.tolist() == [most] and 0.96 * 5600 < falls.cap_w[0] < 5600
+    assert falls.servers.tolist() == [0] and 0.96 * 5600 < falls.cap_w[0] < 5600
 
 
 @pytest.mark.slow

@@ -33,6 +33,8 @@ from wattlease.model.tree import RATING_OF
 
 HEADROOM = 1.08
 """Under a cap this far over its usual peak, a job's readings show that nothing holds it back."""
+STICKINESS = 0.03
+"""Another rating takes its place with the planner only if it is this much more overloaded."""
 PART = 2 * 10**6
 """No part of an event has this place, so no event's limit has the identity of a rating's."""
 
@@ -68,10 +70,9 @@ class RatingKeeper:
         peaks_w = select(view.has_job | capless, inventory.peak_w, view.top_cap_w)
         within_reach = rated.totals(peaks_w) > rated.rating_w
         busy_w = np.maximum(np.minimum(LOOSE * usual_w, inventory.peak_w), vacant_w)
-        tight = within_reach & (
-            rated.totals(select(view.has_job, busy_w, vacant_w)) > rated.rating_w
-        )
-        self._tight, planned = tight, self._chosen(tight)
+        need = rated.totals(select(view.has_job, busy_w, vacant_w)) / rated.rating_w
+        self._tight = tight = within_reach & (need > 1)
+        planned = self._chosen(need * tight)
         if (planned != self._planned).any():
             self._planned = planned
             self.limits = [
@@ -82,11 +83,16 @@ class RatingKeeper:
             cap_w = select(rated.under(unplanned) & view.has_job, usual_w, inventory.peak_w)
             self.most_cap_w = np.minimum(cap_w, self._even_caps_w(view, tight & ~planned))
 
-    def _chosen(self, tight: Mask) -> Mask:
-        """Every feed and hall, and as many rows and racks as a round can afford."""
-        chosen = tight & (self._recorded | self._planned)
-        room = most_unrecorded(self._inventory.count) - int((chosen & ~self._recorded).sum())
-        chosen[np.flatnonzero(tight & ~chosen)[:room]] = True
+    def _chosen(self, need: Floats) -> Mask:
+        """Every feed and hall, and as many of the neediest rows and racks as a round can afford.
+
+        One that holds jobs back keeps its place, since the change to fixed caps is not paced.
+        """
+        binds = self._planned & (need > LOOSE * HEADROOM)
+        rank = np.where(binds, NEVER, need + STICKINESS * self._planned)
+        chosen, others = (need > 0) & self._recorded, np.flatnonzero((need > 0) & ~self._recorded)
+        most = most_unrecorded(self._inventory.count)
+        chosen[others[np.argsort(-rank[others], kind="stable")[:most]]] = True
         return chosen
 
     def _even_caps_w(self, view: SiteSnapshot, ratings: Mask) -> Floats:
