@@ -79,6 +79,7 @@ class Scopes:
         self._run_sections = freeze(self.section[self._runs])
         self._everywhere: Mask = freeze(np.ones(len(self.hall), bool))
         self._masks: dict[int, Mask] = {}
+        self._servers: dict[int, Ints] = {}
         self._extents: dict[int, _Extent] = {}
         self._partitions: dict[tuple[int, ...], Partition] = {}
 
@@ -242,8 +243,17 @@ class Scopes:
 
     def total(self, values: Floats | Mask, scope: int) -> float:
         """The sum over a scope of a figure that each server has."""
-        chosen = values if scope == WHOLE_SITE else values[self.within(scope)]
-        return float(chosen.sum(dtype=np.float64))
+        return float(values[self.index(scope)].sum(dtype=np.float64))
+
+    def index(self, scope: int) -> Ints | Mask | slice:
+        """Whatever picks its servers out of an array soonest."""
+        if self.is_recorded(scope):
+            return slice(None) if scope == WHOLE_SITE else self.within(scope)
+        if scope not in self._servers:
+            if len(self._servers) >= MOST_REMEMBERED:
+                self._servers.clear()
+            self._servers[scope] = freeze(np.flatnonzero(self.within(scope)))
+        return self._servers[scope]
 
     def by_scope(self, values: Floats | Mask) -> Floats:
         """The same for every recorded scope, in one pass."""

@@ -94,7 +94,8 @@ class Envelope:
 
     def _excess_w(self, scope: int, among: Mask) -> float:
         """In a row or a rack, no server's shortfall makes up for another's excess."""
-        return self.inventory.total(excess(self.changes.error_w) * among, scope)
+        at = self.inventory.scopes.index(scope)
+        return float((excess(self.changes.error_w[at]) * among[at]).sum(dtype=np.float64))
 
     def _unexplained_w(self) -> Floats:
         """A server that does not run the ledger's job may go on drawing what it was read at."""
