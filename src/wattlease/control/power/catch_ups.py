@@ -94,7 +94,8 @@ class CatchUps:
         for limit in behind:
             its = levels(eased := unhurried(limit, view), view)
             present_w = Shed(view).settled_w(its)
-            line = last.get(limit.identity)
+            if (line := last.get(limit.identity)) and present_w <= limit.target_w:
+                continue  # Its servers' paths have got there, and the line would raise them again.
             aim_w = line.aim_w(now, pace_w, present_w) if line else present_w
             # A job that was lowered whole may leave the scope under it, which must not hurry it.
             aim_w = min(aim_w, present_w + ramp_limit.largest_dip_w(site))
