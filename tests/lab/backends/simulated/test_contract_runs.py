@@ -32,7 +32,7 @@ def keeps_the_old(trial, entry=ScheduleTrial.entry):
 
 
 BUGS = {
-    "its baseline is": (ON_A_RACK, baselines, "rack_baseline_w", lambda *_: 14_000.0),
+    "its baseline is": (ON_A_RACK, baselines, "unrecorded_baseline_w", lambda *_: 14_000.0),
     "sold twice": (TWO_BUYERS, OtherProgrammes, "most_w", lambda *_: 0.0),
     "beyond its firm part": (ORDER, commitments, "with_pursuits", list),
     "not the whole of revision 1": (REPLACED, ScheduleTrial, "entry", keeps_the_old),
