@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.control.live import LiveSite
+from tests.lab.backends.simulated.sites import WORK
 from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
 
 RIDING = {"ride_through_s": 90}
 
@@ -129,3 +132,16 @@ def test_a_leader_that_has_yet_to_hear_its_servers_takes_no_floor_out_of_their_p
     kill(everything(live))
     live.wait(65)
     assert live.window_mw(event.due, event.end).max() < event.target_mw
+
+
+@pytest.mark.parametrize(("layout", "busy_w"), [({"ride_through_s": 600}, 6100), ({}, 4000)])
+def test_a_job_that_a_silent_server_has_floored_is_among_those_that_are_lent_time(layout, busy_w):
+    work = replace(WORK, busy_w=busy_w)
+    live = LiveSite(layout=layout, workloads=(work,), jobs=(JobGroup("work", 20, pause="default"),))
+    live.take_offer("e", 2, hold_s=10, notice_s=20)
+    live.wait(2)
+    live.cluster.network.cut[(deaf := live.cluster.servers[0]).name] += 1
+    live.wait(70)
+    assert deaf.agent.hardware.share() < 0.5
+    [job] = live.ask(api.ListJobs(affected=True)).items
+    assert list(job.servers) == [deaf.name] and "silent" in job.why
