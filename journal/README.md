@@ -272,6 +272,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [simpler-policies](simpler-policies.md): work lost, against three simpler policies and a bound.
 - [quick-answer](quick-answer.md): where the time from a request to its acceptance went, and what took it out.
 - [gigawatt](gigawatt.md): 150,000 servers on real processes, across machines.
+- [cells](cells.md): a root and cells in the simulator, with what works, what does not, and the next steps.
 - [nation](nation.md): fifty sites on real processes, and what a slow site needs of its fleet.
 
 ## Designs that were not taken
