@@ -46,7 +46,7 @@ def steadied_servers(view: SiteSnapshot, goal: Plan, before: Mask, may_fall: Mas
     draws, site, units = view.draws, view.inventory.site, view.units
     step_w = ramp_limit.largest_step_w(site)
     waits = view.controlled & ((view.cap_w < goal.cap_w - 1) | (goal.run & ~view.run))
-    is_long = np.count_nonzero(waits) >= LEAST_WAITING
+    is_long = bool(np.count_nonzero(waits) >= LEAST_WAITING)
     # Where a limit for each minute sets the pace, room in each second is of no use.
     if not (is_long or before.any()) or ramp_limit.top_pace_w_per_s(site) < step_w:
         return np.zeros_like(before)
