@@ -39,10 +39,20 @@ def test_servers_are_offered_only_if_there_is_time_for_them_to_power_off(deadlin
     event = live.take_offer("e", deadline_s)
     for _ in range(deadline_s // 10):
         live.wait(10)
-        holds = all(slot.holds for slot in live.agenda().slots)
-        assert holds or (not off and live.snapshot().draws.capless.any()), "until it is retried"
+        assert all(slot.holds for slot in live.agenda().slots)
     assert live.power_mw() < event.target_mw
     assert live.status().servers.off == off
+
+
+def test_a_cap_that_fails_within_its_cover_makes_no_parking_late():
+    live = half_empty()
+    event = live.take_offer("e", 60)
+    busy = live.snapshot().has_job
+    live.cluster.plant.physics.stuck[busy.argmax()] = True
+    live.wait(59)
+    [slot] = live.agenda().slots
+    assert slot.late_s > 0 and slot.holds
+    live.assert_kept(event)
 
 
 def test_no_job_is_put_on_a_server_whose_shutdown_is_still_under_way():

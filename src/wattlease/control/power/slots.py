@@ -95,8 +95,14 @@ class Slot(NamedTuple):
 
     @property
     def holds(self) -> bool:
-        """With what is left of the fault budget. A cap that has failed has spent its part."""
-        return self.need.short_w <= self.need.floor.counted_twice_w and self.late_s <= 0
+        """With what is left of the fault budget. A cap that has failed has spent its part.
+
+        If caps and throttles are then enough, it does not matter that it is too late to park.
+        """
+        floor = self.need.floor
+        if self.late_s > 0:
+            return floor.power_w - self.need.limit.target_w <= floor.counted_twice_w
+        return self.need.short_w <= floor.counted_twice_w
 
     @property
     def covered(self) -> bool:
