@@ -52,11 +52,12 @@ def test_a_baseline_and_its_fall_outlive_every_controller():
 def test_a_steady_hold_logs_its_loads_once_and_forgets_them_afterwards():
     swinging = replace(WORK, swing=0.1, swing_period_s=8)
     live = LiveSite(workloads=(swinging,))
+    live.wait(2 * swinging.swing_period_s)  # A figure finds its job's mean only in free swings.
     live.event("first", 5, hold_s=40, drop_mw=0.005)
     live.wait(5)
     loads = live.leader.ledger.state.loads
     early_w = dict(loads.rows.jobs_w["0"])
-    assert list(early_w.values()) == pytest.approx([JOB_MW * 1e6] * 20, rel=0.04)
+    assert list(early_w.values()) == pytest.approx([JOB_MW * 1e6] * 20, rel=0.03)
     live.wait(35)
     assert loads.rows.jobs_w["0"] == early_w
     live.wait(30)
