@@ -43,5 +43,5 @@ def test_no_cap_is_raised_while_a_throttled_job_waits_to_run_and_be_parked(monke
 
     monkeypatch.setattr(Governor, "apply", watched_cycle)
     monkeypatch.setattr(ServerTable, "order_raise", watched_raise)
-    Run(three_halls_park(7, 60)).play()
-    assert len(waited) > 10 and not any(waited)
+    Run(three_halls_park(6, 16)).play()
+    assert len(waited) > 20 and not any(waited)
