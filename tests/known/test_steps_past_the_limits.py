@@ -4,8 +4,8 @@ from msgspec.structs import replace
 from tests.control.live import LiveSite
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
+    fall_of_a_refused_request_mw,
     gentle_site,
-    on_first_throttle,
     silence_hall,
 )
 from tests.control.power.test_ramp import steepest_w
@@ -34,14 +34,8 @@ def test_a_gang_that_is_too_large_to_stop_keeps_the_ramp_limit_after_a_save_in_w
 @known("orders have no expiry, so those of the lost servers come on top of what made up for them")
 def test_a_request_that_is_refused_after_its_roll_call_falls_no_further_than_it_asked():
     with setting_up():
-        live = gentle_site(halls=2)
-    before_mw = live.power_mw()
-    on_first_throttle(live, lambda: silence_hall(live, "0"))
-    require(live.event("e", 1, drop_mw=0.07).result == "refused", "it was accepted")
-    live.cluster.network.cut.clear()
-    live.wait(15)
-    least_mw = min(x.site_w for x in live.cluster.samples if x.t_s > 0) / 1e6
-    assert before_mw - least_mw <= 0.07 + LIMIT_MW / 2
+        fall_mw = fall_of_a_refused_request_mw(0.05)
+    assert fall_mw <= 0.05 + LIMIT_MW / 2
 
 
 def deepest_beyond_the_drop_mw(leader_lost):

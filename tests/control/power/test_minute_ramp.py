@@ -298,6 +298,21 @@ def on_first_throttle(live, fault):
         fault()
 
 
+def fall_of_a_refused_request_mw(drop_mw):
+    """One of two halls is cut off between the roll call and the orders, until the refusal."""
+    live = gentle_site(halls=2)
+    before_mw = live.power_mw()
+    on_first_throttle(live, lambda: silence_hall(live, "0"))
+    assert live.event("e", 1, drop_mw=drop_mw).result == "refused"
+    live.cluster.network.cut.clear()
+    live.wait(15)
+    return before_mw - min(x.site_w for x in live.cluster.samples if x.t_s > 0) / 1e6
+
+
+def test_a_deep_request_that_is_refused_after_its_roll_call_falls_no_further_than_it_asked():
+    assert fall_of_a_refused_request_mw(0.07) <= 0.07 + LIMIT_MW / 2
+
+
 def test_orders_that_nobody_answers_are_not_made_up_for_with_more():
     live = gentle_site()
     on_first_throttle(live, lambda: silence_hall(live, "0"))
