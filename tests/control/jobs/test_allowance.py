@@ -94,3 +94,13 @@ def test_a_booking_voids_the_permits_that_it_did_not_count(live):
         limit_mw += 0.003
     assert not live.ask(api.ReserveStart("work", 1)).granted
     assert live.world.t_s < began_s + PERMIT_S
+
+
+@pytest.mark.parametrize("short", [14, 29])
+def test_short_starts_that_would_fill_the_free_servers_hide_no_long_one(live, short):
+    """Those of the forecast may never come, and those that were granted may end at once."""
+    book_with_room(live, 0.01)
+    assert all(
+        live.ask(api.ReserveStart("work", 1, time_limit_s=120)).granted for _ in range(short)
+    )
+    assert sum(live.ask(api.ReserveStart("work", 1)).granted for _ in range(8)) == 2

@@ -221,7 +221,7 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
     inventory, places, arrivals = snapshot.inventory, _Places(snapshot, scope), []
     index_of, since = inventory.site.index_of, snapshot.now + GRANTED_S
     tenants: dict[tuple[SchedulerName | None, str], float] = defaultdict(float)
-    for request in requests:
+    for request in sorted(requests, key=_harm, reverse=True):
         spec = _spec(request.workload, request.pause, request.full_speed, request.least_speed)
         end, count = ends_at(request.time_limit_s, since), request.servers
         if request.names and (named := {index_of[x] for x in request.names if x in index_of}):
@@ -240,6 +240,12 @@ def _at_worst(requests: list[ReserveStart], snapshot: SiteSnapshot, scope: int) 
             busy = list(islice(places.busy(request.scheduler, kind), lacking))
             arrivals += (Arrival(spec, servers, end) for servers in (hosts, busy) if servers)
     return [*arrivals, *_thinly_spread(tenants, snapshot, scope)]
+
+
+def _harm(request: ReserveStart) -> tuple[float, ...]:
+    """Servers may run out, and a milder start may never come. Named ones keep their own."""
+    speed = request.full_speed, request.least_speed or 0.0, request.pause == "never"
+    return bool(request.names), request.time_limit_s or NEVER, *speed
 
 
 @lru_cache(maxsize=1024)
