@@ -50,3 +50,10 @@ The cost is all in the first step: 1.37 MW is what the worst 5% would have given
 
 The queue of turns, the logged ceilings and the catch-ups stay, about 620 lines. They are how the leader chooses a path's hold, and what it must assume of a path that it cannot see. A path does not replace either.
 What went is the relay's timers, its copy of the graces, the agent's second opinion on timers, the grace as a task, and the stairs' negative rungs.
+
+## What a tester found
+
+- **A new leader took the floors out of the paths.** A server that it had not heard had no rung, and the falls were worked out again only every 5 s. With controllers back before relays, and all lost again 1 to 3 s later, 20 servers drew 175% of the target.
+  Unheard servers now get a floor whenever caps are not enough, and hearing one makes the falls stale.
+- **Slurm lent no time to a job that a cut-off server had floored.** Loans follow the leader's list of affected jobs, and the leader took a silent server to be at its last level or its safe cap. It cannot know which falls that server has, so it now lists every job on one.
+- **The simulator's check of paths looks only at caps.** A late floor shows only as a missed target.
