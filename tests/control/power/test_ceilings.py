@@ -98,7 +98,7 @@ def test_no_server_is_ever_above_the_log_and_a_free_site_logs_nothing():
 @pytest.mark.parametrize("pause", ["freeze", "default"])
 def test_the_log_counts_no_fall_that_is_under_way(pause):
     live = gentle_site(jobs=(JobGroup("work", 20, pause=pause),))
-    live.event("first", 10, drop_mw=0.002)
+    live.event("first", 10, drop_mw=0.008)  # Deep enough for a meter to show an ignored cap.
     live.wait(4.5)  # So the next fall comes just before the ceilings are renewed.
     live.event("deep", 5, drop_mw=0.05)
     for _ in range(150):
