@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.growing import GrowingSite
+from tests.control.jobs.test_roll_call import SPEC
 from wattlease.cli.site import proposal
 from wattlease.model import api, packing
 from wattlease.model.relay_pairs import pairs_of
+from wattlease.model.site import Workload
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -83,3 +85,29 @@ def test_servers_that_the_log_lacks_get_back_the_relays_that_were_noted():
     in_force = site.ask(api.GetSite())
     expected = noted | pairs_of(packing.unpack(in_force.packed, written))
     assert pairs_of(proposal(written, in_force, noted)[0]) == expected
+
+
+def power_of_a_booking_after_a_restore_w(earlier_bookings):
+    """It is a limit of 21 kW, and needs the jobs on servers that the backup lacks to be frozen."""
+    site = Grown()
+    limit = api.EventRequest("e", 10, 15, limit_mw=0.021, start=site.world.calendar(170))
+    event = site.ask(api.SubmitEvent(limit))
+    assert event.result == "accepted", event.reason
+    for number in range(earlier_bookings):
+        start = site.world.calendar(100 + number)
+        harmless = api.EventRequest(f"e{number}", 10, 1, limit_mw=1, start=start)
+        assert site.ask(api.SubmitEvent(harmless)).result == "accepted"
+    site._backup = site._restorer.back_up()
+    servers = tuple(replace(server, relays=None) for server in site.after.servers)
+    workloads = *site.after.workloads, Workload("fresh", "new", 6100, 0.45)
+    site.grow(replace(site.after, servers=servers, relays=site.before.relays, workloads=workloads))
+    for name in "ab":
+        site.ask(api.SubmitJob(name, replace(SPEC, pause="freeze", workload="fresh")))
+    site.wait(40)
+    site.restore()
+    site.wait((event.due - site.world.calendar()).total_seconds() + 8)
+    return sum(site.cluster.plant.draws())
+
+
+def test_servers_that_the_backup_lacks_keep_a_booking_that_is_in_their_paths():
+    assert power_of_a_booking_after_a_restore_w(earlier_bookings=0) <= 21_000
