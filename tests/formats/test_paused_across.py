@@ -111,6 +111,11 @@ class Server:
         return eventually(lambda: set(self.slicers().values()) <= {WAITING}) and advances(runner)
 
 
+def lose(folder):
+    """The job's processes go on writing there, so one pass may not empty it."""
+    eventually(lambda: shutil.rmtree(folder, ignore_errors=True) or not folder.exists())
+
+
 def is_stopped(program, runner):
     cgroup = runner._instance().record.cgroup
     return procfs.look(program.pid).state == "T" or bool(cgroup and Cgroup(Path(cgroup)).frozen())
@@ -130,9 +135,9 @@ def test_a_throttle_can_be_lifted_after_an_old_jobs_files_are_lost(yard, tmp_pat
     (runner := server.adopt_paused()).resume()
     eventually(lambda: scan(runner).least_share < 1)
     throttle(runner, 0.1)
-    shutil.rmtree(runner._memory.path)
+    lose(runner._memory.path)
     if disk_too:
-        shutil.rmtree(server.places[0])
+        lose(server.places[0])
     (program,) = workers("stepper", yard.folder, 1)
     eventually(lambda: is_stopped(program, runner))
     (runner := server.new()).moves_old_ranks = True
