@@ -202,7 +202,8 @@ def test_the_job_of_a_frozen_agent_is_shown_at_the_safe_cap(page, sandbox):
     job = next(x for x in sandbox.client.jobs().items if x.spec.workload == "finetune")
     sandbox.begin_fault("pause", *job.servers)
     wait_for(page, "#jobs", "is silent")
-    assert "capped at 4.65 kW" in text_of(page, "#jobs")
+    wait_for(page, "#jobs", "capped at 4.65 kW")  # It keeps its level until its lease ends.
+    assert "is silent, and caps itself" in text_of(page, "#jobs")
     assert sandbox.client.nodes(state="silent").items[0].cap_w == 4650
 
 
