@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.control.growing import GrowingSite
+from tests.control.jobs.test_roll_call import SPEC
 from wattlease.cli.site import proposal
 from wattlease.model import api, packing
 from wattlease.model.relay_pairs import pairs_of
+from wattlease.model.site import Workload
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.disks import DiskFaults
 from wattlease_lab.backends.simulated.faults import ScenarioFaults
@@ -83,3 +85,21 @@ def test_servers_that_the_log_lacks_get_back_the_relays_that_were_noted():
     in_force = site.ask(api.GetSite())
     expected = noted | pairs_of(packing.unpack(in_force.packed, written))
     assert pairs_of(proposal(written, in_force, noted)[0]) == expected
+
+
+def test_a_booking_is_kept_though_it_needs_the_servers_that_the_backup_lacks():
+    """They get no order, but the paths of their last leases have the booking."""
+    site = Grown()
+    limit = api.EventRequest("e", 10, 15, limit_mw=0.021, start=site.world.calendar(170))
+    event = site.ask(api.SubmitEvent(limit))
+    assert event.result == "accepted", event.reason
+    site._backup = site._restorer.back_up()
+    servers = tuple(replace(server, relays=None) for server in site.after.servers)
+    workloads = *site.after.workloads, Workload("fresh", "new", 6100, 0.45)
+    site.grow(replace(site.after, servers=servers, relays=site.before.relays, workloads=workloads))
+    for name in "ab":
+        site.ask(api.SubmitJob(name, replace(SPEC, pause="freeze", workload="fresh")))
+    site.wait(40)
+    site.restore()
+    site.wait((event.due - site.world.calendar()).total_seconds() + 8)
+    assert sum(site.cluster.plant.draws()) <= 21_000
