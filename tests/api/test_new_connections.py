@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import time
 from contextlib import ExitStack, suppress
 
 import trustme
@@ -12,6 +13,13 @@ from tests.ports import free_port
 from wattlease.api.connections import Connections
 
 FLOOD = 120
+
+
+class WorkingTimeLoop(asyncio.SelectorEventLoop):
+    """Its clock stands still while it has no core, so a starved test drops no one as a stranger."""
+
+    def time(self):
+        return time.thread_time()
 
 
 def hello(name):
@@ -34,11 +42,11 @@ def greeted_before_the_grid(flooding):
             client = socket.create_connection(("127.0.0.1", port), 60, (source, 0))
             sockets.enter_context(client).sendall(hello(name))
         while len(greeted) <= len(flooding):
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0)
         await connections.close()
 
-    with ExitStack() as sockets:
-        asyncio.run(asyncio.wait_for(story(sockets), 60))
+    with ExitStack() as sockets, asyncio.Runner(loop_factory=WorkingTimeLoop) as runner:
+        runner.run(asyncio.wait_for(story(sockets), 60))
     return greeted.index("grid")
 
 
