@@ -8,6 +8,7 @@ import numpy as np
 
 from wattlease.control.arrays import Floats, Ints, excess, select
 from wattlease.control.bounds.acknowledged import confirmed
+from wattlease.control.bounds.allowances import SIGMAS
 from wattlease.control.bounds.failed_caps import COMMON, RiskSums
 from wattlease.control.limits import Limit
 from wattlease.control.plan.launches import launch_room_w, unlaunched
@@ -33,6 +34,28 @@ def cover_after_w(risk: RiskSums, extra_w: Floats, ratings: Ratings) -> float:
     cover_w = max(after.deviations_w, after.whole_failures_w, extra_w.max() * (chance >= COMMON))
     # A cap that is found to have failed counts in full, and the cover for the rest stays.
     return float(chance * extra_w.sum() + cover_w + before.deviations_w)
+
+
+def worst_hidden_w(one_w: Floats, all_w: Floats, squares: Floats, ratings: Ratings) -> Floats:
+    """What unchecked caps could let through, from the largest gap, their sum and their squares."""
+    failed = lasting_failed_cap_chance(ratings)
+    likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
+    worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
+    return worst_w
+
+
+def return_cover_w(view: SiteSnapshot, scope: int, launching: bool) -> float:
+    """The room for a scope's paused and throttled jobs to come back, whose caps nothing shows."""
+    hidden = (~view.run | view.throttled) & view.has_job & view.controlled & ~view.draws.capless
+    hidden &= view.inventory.within(scope) & (launching or ~unlaunched(view))
+    if not len(at := np.flatnonzero(hidden)):
+        return 0.0
+    inventory, draws = view.inventory, view.draws
+    most_w = np.minimum(draws.high_w[at] + inventory.checkpoint_w[at], inventory.peak_w[at])
+    gap_w = excess(most_w - draws.knee_w[at])
+    gap_w *= 1 + view.run[at] * draws[at].share(view.cap_w[at])  # The bound has this part as well.
+    sums = gap_w.max(keepdims=True), gap_w.sum(keepdims=True), (gap_w**2).sum(keepdims=True)
+    return float(worst_hidden_w(*sums, view.ratings)[0])
 
 
 def lasting_resume_cover_w(view: SiteSnapshot, scope: int, at: LeaseTime) -> float:

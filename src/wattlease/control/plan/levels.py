@@ -6,7 +6,7 @@ from wattlease.control import ramp_limit
 from wattlease.control.arrays import Floats
 from wattlease.control.bounds.allowances import meter_margin_w, swings_within_w
 from wattlease.control.limits import Limit
-from wattlease.control.plan.cap_cover import launch_cover_w
+from wattlease.control.plan.cap_cover import launch_cover_w, return_cover_w
 from wattlease.control.servers.snapshot import SiteSnapshot
 from wattlease.model.site import TARGET_SLACK
 from wattlease.model.timing import LeaseTime
@@ -83,6 +83,11 @@ def levels(
     alone |= limit.rating
     if cover_w := launch_cover_w(snapshot, limit, at, alone):
         aim_w = min(aim_w, ceiling_w - 3 * band_w - cover_w)
+    # A rating never ends, so the others must make way or a job would stay down for ever.
+    if limit.rating and (return_w := return_cover_w(snapshot, scope, launching=cover_w > 0)):
+        knees_w = snapshot.draws.level_w(snapshot.draws.knee_w, snapshot.has_job)
+        unthrottled_w = snapshot.inventory.total(knees_w, scope) + snapshot.offset_w(scope)
+        aim_w = min(aim_w, max(top_w - 3 * band_w - return_w, unthrottled_w + band_w))
     to_come_w = snapshot.overhead_to_come_w(scope, aim_w)
     aim_w, bounds_w = aim_w - to_come_w, (rise_w - to_come_w, ceiling_w, top_w)
     return Levels(limit, at, aim_w + owed_w, owed_w, band_w, *bounds_w, credit_j)

@@ -5,14 +5,12 @@ from bisect import bisect_left
 import numpy as np
 
 from wattlease.control.arrays import LONG_AGO, Floats, Ints, Mask, fitting
-from wattlease.control.bounds.allowances import SIGMAS
-from wattlease.control.plan.cap_cover import cover_after_w, unproved_w
+from wattlease.control.plan.cap_cover import cover_after_w, unproved_w, worst_hidden_w
 from wattlease.control.plan.launches import in_one_go
 from wattlease.control.plan.raises import Raises
 from wattlease.control.plan.rooms import LimitRoom
 from wattlease.control.servers.inventory import Inventory
 from wattlease.control.servers.snapshot import SiteSnapshot
-from wattlease.model.draws import lasting_failed_cap_chance
 from wattlease.model.timing import LeaseTime
 
 SOON_S = 30.0
@@ -119,7 +117,4 @@ def hidden_w(snapshot: SiteSnapshot, raises: Raises, scope: int) -> Floats:
     resumed_w, unchecked_w = gap_w[:count] * hid, gap_w[count:]
     one_w = np.maximum(np.maximum.accumulate(resumed_w), unchecked_w.max(initial=0))
     all_w, squares = (np.cumsum(resumed_w**n) + (unchecked_w**n).sum() for n in (1, 2))
-    failed = lasting_failed_cap_chance(snapshot.ratings)
-    likely_w = failed * all_w + SIGMAS * np.sqrt(failed * (1 - failed) * squares)
-    worst_w: Floats = np.maximum(one_w, np.minimum(likely_w, all_w))
-    return worst_w
+    return worst_hidden_w(one_w, all_w, squares, snapshot.ratings)
