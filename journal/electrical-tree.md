@@ -25,7 +25,36 @@ Drops in scopes that overlap in part are added, which can stack too much and nev
 A rating is a `Limit` that only the governor sees. It is not in the agenda, since `wattlease check` has shown that safe caps keep it. Power may pass a target by 3%, so its target is that far under it.
 
 Each limit costs the planner passes over all the servers. By peaks alone every rating of an oversubscribed site could bind, so a test by peaks selects nothing out. The keeper therefore caps each job a little over its usual peak, and plans only for the ratings that even those caps would not keep.
-Past the planner's most, fixed caps share a rating evenly.
+It takes the most overloaded first. Past the planner's most, fixed caps share a rating evenly.
+
+## What it costs
+
+The mean governing round of `python bench/tree.py`, in ms, from one run each on a busy machine. At 300,000 servers there are 8 feeds and 750 rows, and a round is due every 900 ms.
+
+| | 12,000 servers | 300,000 servers |
+| --- | --- | --- |
+| no scopes | 16 | 248 |
+| feeds and rows | 14 | 265 |
+| every row rated, loosely | 26 | 586 |
+| 10 ratings bind | 45 | 616 |
+| every rating binds | 81 | 645 |
+| a limit on the site | 16 | 423 |
+| limits on two feeds that overlap | 22 | 619 |
+| limits on 10 rows | 56 | 1,245 |
+
+So the tree is nearly free, and each limit that the planner gets is not. The cost is spread over levels, prices and bounds, with no one place to mend.
+`most_unrecorded` therefore shrinks as the site grows: 27 rows or racks at 12,000 servers, and 10 at 300,000, where ten promises on rows already overrun the round.
+The larger site was timed before rows came to be summed over their own servers only.
+
+Under limits on two overlapping feeds at 12,000 servers, the share of work lost was:
+
+| cut | summed prices | highest price |
+| --- | --- | --- |
+| 10% | 1.63% | 2.05% |
+| 20% | 5.31% | 5.64% |
+| 35% | 14.08% | 15.46% |
+
+The sum takes 40 to 70 ms to solve, against 13 to 35.
 
 ## Same seeds, same orders
 
@@ -39,6 +68,8 @@ Two first attempts changed no decision and still changed the orders of 3 runs in
 
 - **A job never started in a full rack.** The cover for its launch included the other servers' unproved caps. Each lowering made them unproved again, so four servers cycled between 4,650 and 5,800 W for as long as they were watched, with the fourth job waiting.
   A rating now covers the launch alone, and waits for the other caps to be proved. The job then starts within 8 s. A standing limit on a hall of four servers still has this cycle.
+- **A job never came back from a probe's throttle.** To lift a throttle needs room for the cap that it hid to have failed, and the other jobs had that room. An event ends, so it had never mattered.
+  While any job under a rating is paused or throttled, the aim now leaves that room, as far as caps can give it. The simulator had missed this, since it excuses any job whose `why` names a rating.
 - **Time limits stand still under a cap,** and a rating may never lift its cap. So they run down at the least speed that the cap allows, and no booking counts on them.
 - **A rated row's baseline had the power that its rating withheld** whenever its hall was held down: 27.9 kW against a true 23.1 at most. A mixed run found it.
 - With a rating 3% over the safe caps, the last job of 4, 8 or 20 servers never launched, since a launch is not throttled and its cap may fail. At 12% it did. The manual asks for about 10%.

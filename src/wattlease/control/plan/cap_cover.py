@@ -91,4 +91,8 @@ def launch_cover_w(view: SiteSnapshot, limit: Limit, at: LeaseTime, alone: bool)
     extra_w, row = unproved_w(view, servers, view.cap_w[servers]), view.units.row[servers]
     largest = row == row[np.bincount(row, extra_w)[row].argmax()]
     risk = RiskSums() if alone else RiskSums.of(confirmed(view, at).terms.risks, scope)
-    return cover_after_w(risk, extra_w[largest], view.ratings)
+    gang_w = extra_w[largest]
+    # Its servers elsewhere are raised in the same go, and so may come after all of these.
+    if limit.rating and (view.units.row == row[largest][0]).sum() > len(gang_w):
+        gang_w = np.append(gang_w, 0.0)
+    return cover_after_w(risk, gang_w, view.ratings)
