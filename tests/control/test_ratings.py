@@ -114,8 +114,10 @@ def test_a_job_comes_back_from_a_throttle_in_a_full_rack():
 @pytest.mark.slow
 def test_the_site_is_steady_while_a_gang_waits_for_one_full_rack():
     live = beside_a_gang(2, 11_700)
-    live.wait(30)
-    assert live.leader.ramp.waiting and live.status().steady
+    live.wait(15)
+    assert live.status().steady and live.power_mw() == pytest.approx((6100 + 5 * 1150) / 1e6)
+    ratings = live.leader.commitments.ratings
+    assert not ratings.still_to_rise_w(live.snapshot(), np.full(6, 3500.0)).any()
 
 
 @pytest.mark.slow
