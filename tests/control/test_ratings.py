@@ -30,6 +30,15 @@ def row_w(live, since_s=0.0, until_s=inf):
     return live.cluster.scope_meter.between(ROW, since_s, until_s)[1]
 
 
+def beside_a_gang(rack_size, rating_w):
+    """A gang is given the last server of a rated rack, and four servers outside it."""
+    scopes = (Scope("0-gpu-0", "rack", (), rating_w, "0"),)
+    jobs = (JobGroup("work", rack_size - 1, pausable=False),)
+    live = LiveSite(rack_size + 4, scopes=scopes, layout={"rack_size": rack_size}, jobs=jobs)
+    live.submit("gang", servers=5)
+    return live
+
+
 @pytest.mark.slow
 def test_two_feeds_limits_and_a_rows_rating_hold_at_once_through_a_failover():
     live = make(rated(5500))
@@ -88,6 +97,13 @@ def test_a_job_starts_in_a_full_rack_and_its_time_limit_ends_it_but_no_booking_c
     live.wait(55)
     assert live.state("timed") == "failed"
     assert live.cluster.plant.draws()[:3] == pytest.approx(6100)
+
+
+@pytest.mark.slow
+def test_the_site_is_steady_while_a_gang_waits_for_one_full_rack():
+    live = beside_a_gang(2, 11_700)
+    live.wait(30)
+    assert live.leader.ramp.waiting and live.status().steady
 
 
 @pytest.mark.slow

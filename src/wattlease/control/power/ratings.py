@@ -107,7 +107,7 @@ class RatingKeeper:
 
     def may_slow(self, view: SiteSnapshot) -> Mask:
         """The servers of the jobs that a rating may be holding back."""
-        return view.units.servers(view.units.tally(self._rated.under(self._tight)) > 0)
+        return _with_their_jobs(view, self._rated.under(self._tight))
 
     def for_promises(self, holding: Mask, limits: list[Limit]) -> Mask:
         """Those of these halls that a promise holds down. Under a rating, seconds are free."""
@@ -122,7 +122,8 @@ class RatingKeeper:
             return waiting_w
         rated, one_w = self._rated, float(view.inventory.peak_w.max())
         reached = rated.totals(view.estimate_w) + one_w >= REACHED * rated.rating_w
-        return waiting_w * ~rated.under(reached & self._planned)
+        full = rated.under(reached & self._planned)
+        return waiting_w * ~(full | _with_their_jobs(view, full))
 
 
 def unsafe(view: SiteSnapshot) -> list[tuple[Limit, str]]:
@@ -157,6 +158,11 @@ def overloaded(
         totals_w.append(rated.totals(safe_w))
     over = np.flatnonzero(totals_w[1] > np.maximum(totals_w[0], rated.rating_w))
     return limit_of(inventory, int(over[0]), view.now) if len(over) else None
+
+
+def _with_their_jobs(view: SiteSnapshot, servers: Mask) -> Mask:
+    """Every server of the jobs that are on these. A gang waits for the slowest of its servers."""
+    return view.units.servers(view.units.tally(servers) > 0)
 
 
 def _safe_w(view: SiteSnapshot) -> Floats:
