@@ -123,6 +123,9 @@ def _first_save_to_leave_s(record: DrillRecord, event: Exchange, least_fall_w: f
         if stop.why in ("moved", "parked") and sent.t_s < stop.t_s < sent.start_s:
             began_s = max(sent.t_s, stop.t_s - _SAVE_S)
             before_w = np.interp(began_s, meter.t_s, meter.power_w(sent.part))
+            # That one sample may lie in other jobs' troughs, which would hide a small job's fall.
+            if len(saving := meter.between(began_s, stop.t_s)):
+                before_w = max(before_w, saving.power_w(sent.part).mean())
             since = meter.between(stop.t_s + 1, max(sent.start_s, stop.t_s + 1.5))
             if len(since) and since.power_w(sent.part).mean() < before_w - least_fall_w:
                 return began_s

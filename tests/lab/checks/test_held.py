@@ -31,3 +31,15 @@ def test_only_a_standing_limit_that_binds_lets_a_baseline_be_old(limits_mw, limi
     run = Run()
     run.lines += [LimitSent(at_s, "s", limit_mw) for at_s, limit_mw in limits_mw.items()]
     assert was_limited(run.record(), 70, 83) == limited
+
+
+def test_a_trough_as_the_save_begins_does_not_hide_that_a_move_lowers_power():
+    run = Run()
+    run.ask("second", 58, drop_mw=2, baseline_mw=10, notice_s=22, hold_s=5)
+    run.shed(2.04, 85, 95)
+    run.lines.append(InstanceStop(70, "a", 3, 110, "moved"))
+    run.add_mw(-0.2, 59, 61)
+    run.add_mw(-0.2, 70, 90)
+    record = run.record()
+    *_, second = exchanges(record.history)
+    assert held_by(record, second).from_s[0] == 60
