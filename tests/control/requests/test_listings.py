@@ -12,6 +12,7 @@ from wattlease.ledger.amending import amended
 from wattlease.ledger.event_views import LISTED_EVENTS, RECENT_EVENTS, TERMS_A_PAGE
 from wattlease.ledger.records import EventRecord
 from wattlease.model import api
+from wattlease_lab.scenario.schema import JobGroup
 
 
 def calendar(live):
@@ -71,7 +72,8 @@ def test_a_failover_drops_no_costs(after_s):
 
 
 def test_a_halls_event_that_holds_nothing_back_is_neither_blamed_nor_charged():
-    live = LiveSite(40, layout={"halls": 2})
+    no_saves_due = JobGroup("work", 40, checkpoint_every_s=1e6)
+    live = LiveSite(40, layout={"halls": 2}, jobs=(no_saves_due,))
     hall = live.cluster.site.halls[0]
     for request in (
         api.EventRequest("slight", 5, 30, drop_mw=0.001, hall=hall),
