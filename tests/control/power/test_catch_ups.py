@@ -4,6 +4,7 @@ import pytest
 
 from tests.control.power.test_minute_ramp import (
     LIMIT_MW,
+    freeze_agents,
     gentle_site,
     kill,
     largest_change_mw,
@@ -13,15 +14,6 @@ from tests.control.power.test_minute_ramp import (
 from wattlease.model import api
 
 pytestmark = pytest.mark.full
-
-
-def freeze_agents(live, for_s):
-    """Servers that are only cut off would keep the booking by their paths."""
-    for server in live.cluster.servers:
-        server.agent.freeze()
-    live.wait(for_s)
-    for server in live.cluster.servers:
-        server.agent.thaw()
 
 
 either_silence = pytest.mark.parametrize("silence", [freeze_agents, silence_all])

@@ -179,7 +179,28 @@ def test_maintenance_that_ends_with_no_controller_ends_the_leases_in_turn():
     assert largest_change_mw(live) <= LIMIT_MW
 
 
+def freeze_agents(live, for_s):
+    """Servers that are only cut off would keep the booking by their paths."""
+    for server in live.cluster.servers:
+        server.agent.freeze()
+    live.wait(for_s)
+    for server in live.cluster.servers:
+        server.agent.thaw()
+
+
 def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
+    live = gentle_site()
+    answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
+    live.wait(100)
+    freeze_agents(live, 135)
+    live.wait(10)
+    assert live.status().at_risk
+    live.wait(90)
+    assert live.power_mw() <= answer.target_mw
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_servers_that_were_only_cut_off_have_nothing_to_catch_up():
     live = gentle_site()
     answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
     live.wait(100)
@@ -187,9 +208,9 @@ def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
     live.wait(135)
     live.cluster.network.cut.clear()
     live.wait(10)
-    assert live.status().at_risk
+    assert not live.status().at_risk
     live.wait(90)
-    assert live.power_mw() <= answer.target_mw
+    assert live.window_mw(answer.due, answer.end).max() <= answer.target_mw
     assert largest_change_mw(live) <= LIMIT_MW
 
 
