@@ -128,7 +128,9 @@ def _shares(late: int, step: int, cap: int, slope: int) -> Floats:
     # A throttle that is quicker than a slope's steps runs ahead of it, and a slower one trails.
     behind = np.array((1, *TIMED_SPEEDS))[:, None].clip(max=1) * step - slope / SLOPE_STEPS
     early, trails = (-behind).clip(0), behind.clip(0)
-    shares[Course.SLOPE] = _even(ends + early, begun + early - trails, np.full((CASES, 1), slope))
+    # One that is rated so quick takes its first step at once, and none of it before its order.
+    opens = begun - trails + early * (early[USUAL] == 0)
+    shares[Course.SLOPE] = _even(ends + early, opens, np.full((CASES, 1), slope))
     return freeze(shares)
 
 
