@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.lab.backends.simulated.sites import WORK, cut, offer, site
+from wattlease.control.power.booked_falls import BookedFalls
 from wattlease.model import api, views
-from wattlease.relay.core import RelayCore
 from wattlease.reports.event_report import EventReport
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.plan import Amend, EventOptions, SimPlan
@@ -101,8 +101,8 @@ def test_the_relays_tallies_show_a_window_kept_with_every_controller_dead(cut_of
 def test_a_miss_with_every_controller_dead_is_called_one(monkeypatch):
     booked = replace(EVENT, notice_s=20, hold_s=5, drop_mw=0.12)
     dead = ScenarioFault("kill", "controller", at_s=15, share=1.0, for_s=32)
-    # Relays that kept their timers would meet it by themselves, so they lose their disks too.
-    monkeypatch.setattr(RelayCore, "recall", lambda *_: None)
+    # Servers would meet it by themselves, so it is left out of their paths.
+    monkeypatch.setattr(BookedFalls, "_to_come", lambda *_: iter(()))
     disarmed = ScenarioFault("kill", "relay", at_s=17, share=1.0, for_s=1)
     run, outcome = play(booked, faults=(dead, disarmed))
     [true] = outcome.figures.events
