@@ -208,6 +208,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [cap-split](cap-split.md): dividing a server's cap among its chips.
 - [device-threads](device-threads.md): waiting on hardware without holding up a lease.
 - [gpu-throttle](gpu-throttle.md): from a share of the draw to a locked clock, and what no GPU has shown yet.
+- [real-gpu](real-gpu.md): each assumption about GPUs beside the little that has been measured; a second trial got no machine.
 - [bmc-accounts](bmc-accounts.md): stale passwords, accounts that may only read, and BMCs with two systems.
 - [unsafe-defaults](unsafe-defaults.md): GPUs that a type does not state, a first guard's cap, and safe caps near idle.
 - [redfish-differences](redfish-differences.md): BMCs that differ, and why `doctor` writes.
