@@ -37,6 +37,10 @@ def without(*seconds):
     return read([second for second in range(33) if second not in seconds], 99)
 
 
+def after_a_failover(*points):
+    return [*read(range(15), 99), *points, *read(range(17 + len(points), 33), 99)]
+
+
 CASES = {
     "read": (with_some([]), "kept", set()),
     "one excess": (with_some(read([20], 104)), "missed", {"over_limit"}),
@@ -48,6 +52,17 @@ CASES = {
     "a mean in doubt": (guessed(range(33), 102, 95, 102), "unknown", {"mean_in_doubt"}),
     "nothing read": (guessed(range(33), 90, 30, inf), "unknown", {"unread"}),
     "a failover": (without(15, 16, 17), "kept", set()),
+    "a wide bound after it": (after_a_failover(*guessed([17], 99, 80, 104)), "kept", set()),
+    "a likely excess after it": (
+        after_a_failover(*guessed([17], 104, 80, 110)),
+        "unknown",
+        {"unread", "limit_in_doubt"},
+    ),
+    "wide bounds for too long after it": (
+        after_a_failover(*guessed([17, 18, 19], 99, 80, 104)),
+        "unknown",
+        {"unread", "limit_in_doubt"},
+    ),
     "a gap after a sample that holds the ramp": (
         [*read(range(29), 99), *read([29.4], 110), *read([34], 150)],
         "kept",

@@ -92,6 +92,8 @@ class Judge:
     def _take(self, point: Point) -> None:
         at_s, evidence = point.offset_s, self._evidence
         low_w, high_w = point.least_w or 0.0, inf if point.most_w is None else point.most_w
+        if self._leaves_gap_open(at_s, point.power_w, high_w):
+            high_w = inf
         self._cross_gap(at_s, None if high_w == inf else high_w)
         if high_w < inf:
             evidence.shown_until_s, evidence.last_high_w = at_s, high_w
@@ -100,6 +102,12 @@ class Judge:
         self._weigh(at_s, low_w, point.power_w, high_w)
         if at_s > self._window.until_s + READING_AGE_S:
             self._conclude()
+
+    def _leaves_gap_open(self, at_s: float, power_w: float, high_w: float) -> bool:
+        """A new leader's first bounds are wide. One that proves nothing is no worse than none."""
+        bridgeable = NEXT_S <= at_s - self._evidence.shown_until_s <= UNWATCHED_S - SAMPLE_S
+        parts = self._within(at_s - HALF_S, at_s + HALF_S) if bridgeable else ()
+        return bool(parts) and power_w <= min(part.limit_w for part in parts) < high_w
 
     def _weigh(self, at_s: float, low_w: float, power_w: float, high_w: float) -> None:
         """Every sample in the window counts, however many targets its second has had."""
