@@ -261,7 +261,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
 - [relay-roofline](relay-roofline.md): where a relay's 31 µs a server go, and why only larger relays would reach 20.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
-- [where-the-time-goes](where-the-time-goes.md): each stage of an event at 150,000 and 12,000 servers, beside its limit, before and after the change to one lever.
+- [where-the-time-goes](where-the-time-goes.md): each stage of an event at 150,000 and 12,000 servers, beside its limit, before and after the change to one lever, and against 0.6.0 and the first version.
 - [timeline](timeline.md): timing each event without delaying it, and naming what it waited for.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.

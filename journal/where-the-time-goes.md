@@ -2,6 +2,129 @@
 
 The newest measurement comes first. All watts are simulated.
 
+## At `38e76164`: quicker returns and starts, and many saves
+
+The site has 12,000 servers. This commit was not timed at 150,000 here.
+It ran in turn with an older commit, three times each and with no warm-up, on a virtual machine with 32 AMD EPYC cores and no other work.
+One run was three drills side by side, each on ten cores of its own and on a new seed:
+
+    taskset -c 0-9 wattlease drill rated.toml --seed $RANDOM --out DIR
+
+All 36 drills passed. Each figure is a median, with its range in brackets, and **bold** marks a missed target. The virtual cores waited at most 13 s for real ones in any run.
+The older commits print no return, so every return was worked out from `meter.csv`. That agreed with the drill's own figure in all 18 drills that have one.
+"Cold start" is `warm_up_s` in `figures.json`: the time until the site has been steady for a second.
+
+### Against 0.6.0 (`427082b1`)
+
+Both had the native module. `saves` asks for 6 MW in 10 s from 4,000 jobs that each save every minute.
+
+| | 0.6.0 | `38e76164` | limit | target |
+| --- | --- | --- | --- | --- |
+| `calm`: answer, ms | 176 (169 to 190) | 206 (204 to 235) | 24 (18 to 30) | |
+| time to target, s | 1.63 (1.61 to 1.64) | 1.62 (1.61 to 1.65) | 0.2 | |
+| delivery, % | 101.3 (101.2 to 101.4) | 101.4 (101.3 to 101.4) | 100 | |
+| throughput lost, % | 4.16 (3.96 to 4.27) | 3.98 (3.98 to 4.03) | | 4.2 |
+| return, s | 12.8 (12.8 to 12.9) | **9.2** (9.1 to 9.3) | 5.7 | 8.5 |
+| recovery, s | 7.4 (7.4 to 7.6) | 8.1 (7.8 to 8.3) | | |
+| steepest rise, MW/s | 0.74 (0.68 to 0.77) | 0.88 (0.86 to 0.89) | 1 | |
+| cold start, s | 153 (150 to 154) | 36 (32 to 37) | 9.2 | |
+| `rated`: offer, MW | 4.87 (4.83 to 4.89) | 19.75 (19.73 to 19.75) | not counted | |
+| answer, ms | 242 (175 to 258) | 318 (312 to 333) | 14 (11 to 16) | |
+| time to target, s | 0.27 (0.27 to 0.31) | 0.36 (0.34 to 0.37) | 0.2 | |
+| delivery, % | 161.3 (154.9 to 162.5) | 102.6 in all three | 100 | |
+| throughput lost, % | 13.3 (11.7 to 13.8) | 43.2 (42.6 to 43.7) | | |
+| return, s | 11.6 (11.0 to 12.3), of a quarter as much | 24.3 (24.3 to 24.4) | 18.8 | 26 |
+| steepest rise, MW/s | 0.67 (0.66 to 0.73) | 0.95 (0.93 to 0.96) | 1 | |
+| cold start, s | 119 (113 to 123) | 37 (32 to 37) | 9.2 | |
+| `saves`: checkpoints a second, over 130 s | 8.6 (7.3 to 10.7) | **47.6** (45.6 to 48.7) | 67 are asked for | 55 |
+| answer, ms | 178 (173 to 437) | 209 (179 to 216) | | |
+| time to target, s | 1.72 (1.70 to 1.74) | 1.59 (1.57 to 1.63) | 0.2 | |
+| delivery, % | 102.9 (102.8 to 103.2) | 102.9 (102.9 to 103.0) | 100 | |
+| throughput lost in the event, % | 4.61 (4.59 to 4.78) | 4.35 (4.22 to 4.53) | | |
+| throughput lost in the whole run, % | 1.2 (1.2 to 1.4) | 8.1 (7.3 to 9.5) | | |
+| return, s | 21.7 (18.7 to 22.8) | 9.4 (9.0 to 9.4) | 5.7 | |
+| steepest rise, MW/s | 0.66 (0.61 to 0.74) | 0.87 (0.87 to 0.88) | 1 | |
+| cold start, s | 141 (126 to 145) | 32 (32 to 35) | 9.2 | |
+| leader, cores | 0.25 (0.24 to 0.26) | 0.35 (0.35 to 0.36) | | |
+| slowest 1% of status reads, ms | 28 (27 to 32) | 190 (146 to 212) | | |
+
+The limits are counted [as before](#the-stages). That of a cold start is the climb from the lowest caps at the ramp limit, as `bench/returns.py` counts it for `calm`. It leaves out starting the processes and timing the levers.
+
+Returns are now within twice their limit, and a cold start takes a quarter to a third as long. Three things got worse or fell short, and none of them is traced:
+
+- `saves` misses its target in all three runs. [Two earlier drills](many-saves.md#figures) took 55, on twelve cores and an earlier commit, so the cause may be the cores or the code.
+- Five times the saves come with seven times the lost throughput over the run, in which a job that saves counts as standing still, and with status reads whose slowest 1% take seven times as long.
+- `calm` is answered 30 ms later, and the ranges do not overlap. But it took 172 ms in the comparison below, where no `saves` ran beside it, so the busier neighbour may be the cause.
+
+### Against the first version (`af5cdb1`)
+
+These ran on another such machine. `fast` asks for 6 MW in 1 s, and `firm` takes the whole 1 s offer. Both have `rated`'s faults, and jobs that may be frozen. The first version has no native module.
+
+| | first version | `38e76164` | limit | target |
+| --- | --- | --- | --- | --- |
+| `calm`: answer, ms | 172 (160 to 178) | 172 (169 to 198) | | |
+| time to target, s | 1.46 (1.38 to 1.54) | 1.59 (1.56 to 1.60) | 0.2 | |
+| delivery, % | 101.2 (101.0 to 101.2) | 101.4 (101.3 to 101.4) | 100 | |
+| throughput lost, % | 3.93 (3.92 to 3.93) | 3.98 (3.97 to **4.44**) | | 4.2 |
+| return, s | 11.8 (11.7 to 11.9) | **9.2** (9.1 to 9.3) | 5.7 | 8.5 |
+| steepest rise, MW/s | 0.73 (0.73 to 0.76) | 0.85 (0.85 to 0.88) | 1 | |
+| `fast`: answer, ms | 90 (80 to 103) | 111 (97 to 111) | 7.2 (7.2 to 7.6) | |
+| time to target, s | 0.19 (0.18 to 0.20) | 0.13 in all three | | |
+| delivery, % | 109.4 (108.6 to 110.1) | 117.9 (117.6 to 118.0) | 100 | |
+| throughput lost, % | 8.44 (8.28 to 8.50) | 9.18 (8.58 to 9.84) | | |
+| return, s | 12.1 (12.0 to 12.2) | 13.0 (12.5 to 13.7) | 5.7 | |
+| steepest rise, MW/s | 0.72 (0.62 to 0.72) | 0.83 (0.83 to 0.87) | 1 | |
+| `firm`: offer, MW | 24.70 (24.70 to 24.71) | **21.78** (21.78 to 21.79) | not counted | 22 |
+| answer, ms | 247 (245 to 266) | 317 (282 to 342) | 14 (13 to 16) | |
+| time to target, s | 0.38 (0.36 to 0.42) | 0.28 (0.27 to 0.29) | 0.2 | |
+| delivery, % | 101.1 (101.0 to 102.0) | 104.6 (104.3 to 105.6) | 100 | |
+| throughput lost, % | 58.5 (57.8 to 59.1) | 48.3 (47.1 to 48.6) | | |
+| return, s | 44.1 (44.0 to 44.2) | 28.3 (27.2 to 28.9) | 20.7 | |
+| steepest rise, MW/s | 0.92 (0.82 to 0.96) | 0.93 (0.91 to 0.94) | 1 | |
+| all nine drills: cold start, s | 41 to 44 | 32 to 39 | 9.2 | |
+| leader, cores | 0.12 to 0.13 | 0.21 to 0.25 | | |
+| leader, MB | 101 to 102 | 185 to 207 | | |
+
+**The first version is still ahead on `fast`,** in all but the time to target, and offers 2.9 MW more in `firm`, where [a freeze now counts only as a throttle](one-lever.md#freezes). It is behind on the other returns.
+`fast` has half of its power back after 5.2 s, as `calm` has, but 90% only after 11.8 s, where `calm` takes 8.4. Its cut servers come back 8.9 s into the return, which probably sets that tail.
+`9446f226`, which mends one cause of `calm`'s worse seeds, came after these runs.
+
+### The answer at this commit, in ms after the request
+
+These are the drill's own tables, from the runs against 0.6.0.
+
+| | `calm` | `rated` |
+| --- | --- | --- |
+| the leader takes the request up | 4.1 (4.0 to 4.8) | 13 (3.3 to 14) |
+| it is judged | 15 (13 to 26) | 23 (14 to 24) |
+| the orders have left | 37 (29 to 61) | 32 (29 to 45) |
+| half of 10,970 servers have confirmed | 181 (180 to 210) | not logged |
+| 90% have | 245 (234 to 266) | not logged |
+| the last has | 267 (257 to 291) | not logged |
+| the leader sees that it is enough | 194 (187 to 215) | 308 (304 to 327) |
+| the client has the answer | 206 (204 to 235) | 318 (312 to 333) |
+| of that, the wait for servers to confirm | 157 (153 to 158) | 272 (263 to 298) |
+
+| share of the time, % | computing | kernel | disk | no core | idle |
+| --- | --- | --- | --- | --- | --- |
+| `calm`: the leader | 58 (57 to 60) | 5 (0 to 16) | 2 (0 to 4) | 15 (15 to 18) | 18 (9 to 24) |
+| relays | 11 (11 to 12) | 4 (4 to 5) | 0 | 31 (29 to 35) | 54 (50 to 56) |
+| agents | 22 (21 to 23) | 4 (4 to 6) | 0 | 47 (44 to 50) | 28 (22 to 29) |
+| `rated`: the leader | 49 (46 to 50) | 5 (3 to 6) | 0 | 15 (13 to 24) | 34 (21 to 35) |
+| relays | 10 (8 to 10) | 3 (3 to 5) | 0 | 21 (21 to 31) | 66 (56 to 67) |
+| agents | 25 (25 to 28) | 5 (5 to 6) | 0 | 44 (38 to 50) | 25 (20 to 29) |
+
+The answer still waits for the servers, whose agents spend nearly half of that time waiting for one of the rig's ten cores. `calm`'s tail took 22 to 25 ms, and came after the answer.
+In each run the last five servers confirmed in one millisecond, behind one or two relays that differed from run to run. `rated` kills its leader before it has logged the servers' times.
+
+| s after the window, until this much power is back | 10% | half | 90% | 95% |
+| --- | --- | --- | --- | --- |
+| `calm`, 0.6.0 | 1.4 | 6.6 | 11.5 | 12.8 |
+| `calm` | 1.7 | 5.1 | 8.5 | 9.2 |
+| `rated` | 3.1 | 13.1 | 22.8 | 24.3 |
+
+From 10% to 90%, `calm` climbs at 0.72 of the ramp limit and `rated` at 0.81. So of `calm`'s 3.5 s over its limit, about 1.1 s go at the start, 1.9 s in the pace and the rest at the end.
+
 ## After the change to one lever
 
 This compares `9be9a608`, which has [one lever](one-lever.md), with 0.6.0 (`427082b1`), which had slices. Other changes lie between the two commits, so not every difference is the lever's.
