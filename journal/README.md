@@ -208,6 +208,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [cap-split](cap-split.md): dividing a server's cap among its chips.
 - [device-threads](device-threads.md): waiting on hardware without holding up a lease.
 - [gpu-throttle](gpu-throttle.md): from a share of the draw to a locked clock, and what no GPU has shown yet.
+- [real-gpu](real-gpu.md): each assumption about GPUs beside the little that has been measured; a second trial got no machine.
 - [bmc-accounts](bmc-accounts.md): stale passwords, accounts that may only read, and BMCs with two systems.
 - [unsafe-defaults](unsafe-defaults.md): GPUs that a type does not state, a first guard's cap, and safe caps near idle.
 - [redfish-differences](redfish-differences.md): BMCs that differ, and why `doctor` writes.
@@ -261,7 +262,7 @@ paths are those of its time, and [the manual](../README.md#manual) has today's. 
 - [native-datagrams](native-datagrams.md): the I/O and the cipher in an optional module, and digests that the leader paces.
 - [relay-roofline](relay-roofline.md): where a relay's 31 µs a server go, and why only larger relays would reach 20.
 - [fan-out](fan-out.md): from an order to its confirmation, and an overload that fed itself.
-- [where-the-time-goes](where-the-time-goes.md): each stage of an event at 150,000 and 12,000 servers, beside its limit, before and after the change to one lever.
+- [where-the-time-goes](where-the-time-goes.md): each stage of an event at 150,000 and 12,000 servers, beside its limit, before and after the change to one lever, and against 0.6.0 and the first version.
 - [timeline](timeline.md): timing each event without delaying it, and naming what it waited for.
 - [baseline](baseline.md): the first commit that passed, timed against a later one.
 - [campus-speed](campus-speed.md): 120,000 servers on one machine.
