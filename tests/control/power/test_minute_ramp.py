@@ -179,7 +179,28 @@ def test_maintenance_that_ends_with_no_controller_ends_the_leases_in_turn():
     assert largest_change_mw(live) <= LIMIT_MW
 
 
+def freeze_agents(live, for_s):
+    """Servers that are only cut off would keep the booking by their paths."""
+    for server in live.cluster.servers:
+        server.agent.freeze()
+    live.wait(for_s)
+    for server in live.cluster.servers:
+        server.agent.thaw()
+
+
 def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
+    live = gentle_site()
+    answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
+    live.wait(100)
+    freeze_agents(live, 135)
+    live.wait(10)
+    assert live.status().at_risk
+    live.wait(90)
+    assert live.power_mw() <= answer.target_mw
+    assert largest_change_mw(live) <= LIMIT_MW
+
+
+def test_servers_that_were_only_cut_off_have_nothing_to_catch_up():
     live = gentle_site()
     answer = live.event("e", 230, hold_s=200, drop_mw=0.05)
     live.wait(100)
@@ -187,9 +208,9 @@ def test_servers_that_come_back_inside_a_window_catch_up_within_the_limit():
     live.wait(135)
     live.cluster.network.cut.clear()
     live.wait(10)
-    assert live.status().at_risk
+    assert not live.status().at_risk
     live.wait(90)
-    assert live.power_mw() <= answer.target_mw
+    assert live.window_mw(answer.due, answer.end).max() <= answer.target_mw
     assert largest_change_mw(live) <= LIMIT_MW
 
 
@@ -296,6 +317,21 @@ def on_first_throttle(live, fault):
         live.world.after(2e-5, on_first_throttle, live, fault)
     else:
         fault()
+
+
+def fall_of_a_refused_request_mw(drop_mw):
+    """One of two halls is cut off between the roll call and the orders, until the refusal."""
+    live = gentle_site(halls=2)
+    before_mw = live.power_mw()
+    on_first_throttle(live, lambda: silence_hall(live, "0"))
+    assert live.event("e", 1, drop_mw=drop_mw).result == "refused"
+    live.cluster.network.cut.clear()
+    live.wait(15)
+    return before_mw - min(x.site_w for x in live.cluster.samples if x.t_s > 0) / 1e6
+
+
+def test_a_deep_request_that_is_refused_after_its_roll_call_falls_no_further_than_it_asked():
+    assert fall_of_a_refused_request_mw(0.07) <= 0.07 + LIMIT_MW / 2
 
 
 def test_orders_that_nobody_answers_are_not_made_up_for_with_more():
