@@ -84,13 +84,29 @@ Import-linter holds that the governor sees only plain limits, and that `root` an
 
 ## What was measured
 
-**One cell behind the budget** gives the same orders as before, on 14 seeds of seven kinds.
+**One cell behind the budget** gives the same orders as before, on 14 seeds of seven kinds. So does a site of one cell with all of this code present, on seven of them.
 
-BENCH
+**With arrays for servers** (`bench/cells.py`, the rated scenario, one seed, a busy machine), the hottest 5% are cut off and a 1 s event is asked for. Then the root is replaced, and then one planner. No lease lapsed.
+These are each process's own CPU times. Messages are encoded and decoded, but take no time on the way.
+
+| | 150,000 in one cell | 150,000 in 10 | a million in 63 |
+| --- | --- | --- | --- |
+| the root, for an answer | 3.6 ms | 7.1 ms | 40 ms |
+| the slowest cell, for an answer | 406 ms | 50 ms | 67 ms |
+| the same, from its share to its orders | 158 ms | 22 ms | 33 ms |
+| the slowest cell, for a firm offer | 595 ms | 74 ms | 102 ms |
+| the slowest cell, in an event | 1.3 cores | 0.28 | 0.33 |
+| the root, in an event | | 0.03 cores | 0.17 |
+| the root's longest step in an event | | 6 ms | 33 ms |
+| a new planner's longest step | 907 ms | 135 ms | 109 ms |
+| the offer for 1 s | 249.8 MW | 247.3 MW | 1,649 MW |
+| the offer for 60 s | 279.0 MW | 278.2 MW | 1,855 MW |
+
+The root's time is linear in cells, at about 0.6 ms for each in an answer. Ten cells cost 1% of the quickest offer. The run at a million takes 12 minutes and 29 GB.
 
 **In the simulator,** a site of 42 servers in three cells offers 58.1% of its baseline in 1 s, where one leader offers 63.6%. Each small cell keeps back its own margins. For a booking both offer 71.9%.
 
-SWEEP
+About 65 random plans have been played, each with two or three cells and 40 to 64 servers. That is far too few to call the design proved. Four bugs were found and fixed, and one failure is open.
 
 The oracle checks at every step that the logged levels, and the levels by which the cells govern, add up to the target or less. Every 1.3 s it checks that the cells' terms cover the site's true worst 5%. It also checks that an epoch has one planner, which is not renewed after its successor has begun.
 The usual checks of power, ramp, leases and jobs judge the whole plant.
@@ -101,6 +117,9 @@ The usual checks of power, ramp, leases and jobs judge the whole plant.
 | seed 21 | Jobs waited in a full cell while another had room | A job that has never run is handed over |
 | seed 37 | In a hall's event, the other cells' baselines took in seconds that the held cell's left out | The budget says when another cell is held down |
 | the bench | A root whose term had ended numbered one more budget in the next term, so the cell ignored the new root | A root's term is fixed when it takes office |
+
+**Open: seed 63.** A request for what had just been offered was refused, with 1.1% less on offer. Between the quote and the share, one cell first measured that its throttles leave 2.8% of a job's draw, and its floor rose by 1.6 kW. No accepted event was missed.
+A quote is made from the last round's view, while a gate takes a new look, which widens the gap in which this can happen. Whether one leader fails in the same way has not been tried.
 
 ## What works
 
@@ -140,7 +159,7 @@ The usual checks of power, ramp, leases and jobs judge the whole plant.
 
 ## Next steps
 
-1. Run the oracles of the envelope, the load and the ramp's book in each cell. Sweep a few thousand seeds, with the site's own ramp.
+1. Settle seed 63: a quote for a deal should take a new look. Run the oracles of the envelope, the load and the ramp's book in each cell. Sweep a few thousand seeds, with the site's own ramp.
 2. Split `Leader` into the round, which a cell needs, and the desks. Then `CellLeader` inherits nothing idle, and the cast goes.
 3. Close the gaps that touch a promise: a hall's paths, the calendar's steps, the amendment's 0.5 s, and a lost cell's safe level.
 4. Make mandatory orders, standing limits, schedules and a fleet's shares into deals. Each is a list of windows and targets, which `Deal` and `Division` already take. Reserves come last, since each cell must arm its own relays.
