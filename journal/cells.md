@@ -96,8 +96,8 @@ These are each process's own CPU times. Messages are encoded and decoded, but ta
 | the same, from its share to its orders | 158 ms | 22 ms | 33 ms |
 | the slowest cell, for a firm offer | 595 ms | 74 ms | 102 ms |
 | the slowest cell, in an event | 1.3 cores | 0.28 | 0.33 |
-| the root, in an event | | 0.03 cores | 0.17 |
-| the root's longest step in an event | | 6 ms | 33 ms |
+| the root, in an event | 0.02 cores | 0.03 | 0.17 |
+| the root's longest step in an event | 2 ms | 6 ms | 33 ms |
 | a new planner's longest step | 907 ms | 135 ms | 109 ms |
 | the offer for 1 s | 249.8 MW | 247.3 MW | 1,649 MW |
 | the offer for 60 s | 279.0 MW | 278.2 MW | 1,855 MW |
