@@ -407,6 +407,16 @@ def test_a_raise_in_a_dip_is_one_slope_from_where_it_is():
     assert bench.shares(began) == approx([0.1 + step / 200 for step in range(101)], abs=1e-3)
 
 
+def test_a_slope_that_is_ended_under_the_floor_returns_no_further_than_the_floor():
+    bench = LeverBench(dip_factor=0.4)
+    bench.order(175)
+    bench.hold(0.4)
+    bench.order(280, rise=True)
+    began = bench.order(250)
+    bench.hold(10)
+    assert max(bench.shares(began)) == approx(0.25) and bench.report.cap_w == 175
+
+
 # A lapse, a restart and a job's end.
 
 

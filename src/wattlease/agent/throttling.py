@@ -223,6 +223,8 @@ class Throttler:
 
     def _head_for(self, level_w: float, share: float, now: LeaseTime) -> None:
         """Set this share now, and return to the level's own if that is higher."""
+        if share < self._least and level_w > self.floor_w + 1:
+            level_w = self.floor_w  # A slope out of a dip ends here, and a dip ends at the floor.
         self.level_w, self._goal = level_w, self._share_of(level_w)
         if share < min(self._least, self._goal):
             self._pace = (self._goal - share) / lever.DIP_RETURN_S
