@@ -17,6 +17,7 @@ from wattlease.control.ramp.claims import Cause, Course, Priority, RiseClaims, S
 from wattlease.control.ramp.forecast import (
     CASES,
     SLOTS,
+    TIMED_SPEEDS,
     USUAL,
     Forecast,
     Settling,
@@ -235,6 +236,16 @@ class RampBook:
     def most_ordered_w(self, now: LeaseTime) -> float:
         """The most that the granted claims can have added, in the second until now."""
         return float(self._second.forecast.ahead_w(now)[:, :2].max(initial=0))
+
+    def most_between_speeds_w(self, now: LeaseTime, cap_s: float) -> float:
+        """The same if timed caps take `cap_s`: the next slower case's claims, landing sooner."""
+        forecast = self._second.forecast
+        speed = cap_s / forecast.settling.cap_s if forecast.settling.cap_s else 0.0
+        if not TIMED_SPEEDS[1] < speed < TIMED_SPEEDS[-1]:
+            return 0.0
+        slower = bisect_left(TIMED_SPEEDS, speed)
+        booked_w = forecast.ahead_w(now)[1 + slower, :2].max(initial=0)
+        return float(booked_w * TIMED_SPEEDS[slower] / speed)
 
     @property
     def most_unordered_w(self) -> float:

@@ -28,7 +28,9 @@ class _Breach(NamedTuple):
 
 
 class RampOracle:
-    def __init__(self) -> None:
+    def __init__(self, cap_s: float) -> None:
+        self._cap_s = cap_s
+        """What caps truly take. The book has cases for six speeds, and this may lie between two."""
         self._power_w: deque[float] = deque(maxlen=SECOND_STEPS)
         self._standing_w: deque[float] = deque(maxlen=SECOND_STEPS + NEWS_STEPS)
         self._breaches: list[_Breach] = []
@@ -43,7 +45,8 @@ class RampOracle:
         self._standing_w.append(book.most_unordered_w)
         rise_w = sample.site_w - min(self._power_w)
         if rise_w > (claimed_w := max(self._standing_w)):
-            claimed_w += book.most_ordered_w(controller.clock.read())
+            now = controller.clock.read()
+            claimed_w += max(book.most_ordered_w(now), book.most_between_speeds_w(now, self._cap_s))
             if rise_w > claimed_w:
                 self._breaches.append(_Breach(sample, rise_w, claimed_w))
 
