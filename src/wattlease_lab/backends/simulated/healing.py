@@ -9,6 +9,9 @@ from wattlease.model.views import JobView
 from wattlease_lab.backends.simulated.clients import Clients
 from wattlease_lab.backends.simulated.cluster import SimCluster
 
+LEAST_PACE, SLOWEST_PACE = 0.2, 0.05
+"""Of the ramp limit: what a return usually gets at least, and what it always gets."""
+
 
 def copies(cluster: SimCluster, clients: Clients) -> list[int]:
     """For each unfinished job's newest acknowledged checkpoint: its least-copied shard's copies."""
@@ -52,6 +55,14 @@ def ailments(cluster: SimCluster, clients: Clients, jobs: list[JobView]) -> Iter
     yield from _job_ailments(cluster, jobs)
     if short := sum(count < 2 for count in copies(cluster, clients)):
         yield f"{short} checkpoints have fewer than two copies"
+
+
+def pace_share(cluster: SimCluster) -> float:
+    """The share of its usual least pace that a return has, where swings nearly fill the ramp."""
+    if (controller := cluster.leader()) is None or (leader := controller.core.leader) is None:
+        return 1.0
+    share = leader.ramp.book.room_w / (cluster.site.ramp_mw_per_s * 1e6)
+    return min(max(share, SLOWEST_PACE) / LEAST_PACE, 1.0)
 
 
 def _ran_out_of_time(job: JobView) -> bool:
