@@ -58,9 +58,9 @@ def ailments(cluster: SimCluster, clients: Clients, jobs: list[JobView]) -> Iter
 
 def pace_share(cluster: SimCluster) -> float:
     """The share of its usual least pace that a return has, where swings nearly fill the ramp."""
-    if (controller := cluster.leader()) is None or (leader := controller.core.leader) is None:
+    if (room_w := cluster.ramp_room_w()) is None:
         return 1.0
-    share = leader.ramp.book.room_w / (cluster.site.ramp_mw_per_s * 1e6)
+    share = room_w / (cluster.site.ramp_mw_per_s * 1e6)
     return min(max(share, SLOWEST_PACE) / LEAST_PACE, 1.0)
 
 

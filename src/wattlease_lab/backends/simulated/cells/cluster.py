@@ -33,6 +33,11 @@ class CellCluster(SimCluster):
     def relays_site(self, name: str) -> Site:
         return next(part for part in self.genesis.parts.values() if name in part.relay_named)
 
+    def ramp_room_w(self) -> float | None:
+        planners = [self.in_office(cell) for cell in self.genesis.parts]
+        rooms_w = [x.core.leader.ramp.book.room_w for x in planners if x and x.core.leader]
+        return sum(rooms_w) if len(rooms_w) == len(planners) else None
+
     def job_states(self) -> Iterator[State]:
         alive = (each.core.state for each in self.controllers if each.alive)
         return (record.state for state in alive for record in state.cells.values())
